@@ -26,6 +26,7 @@ class IngressSelectionTest implements GatewayListener {
           new Endpoint("a", "a", "a", 3));
 
   private final Simulation simulation = new Simulation(1);
+  private List<Endpoint> endpoints = ENDPOINTS;
   private Duration logonTimeout = Duration.ofSeconds(15);
 
   static List<Endpoint> getEndpoints() {
@@ -76,19 +77,56 @@ class IngressSelectionTest implements GatewayListener {
     assertEquals(GatewayState.LOGGED_ON, client.getState());
   }
 
+  @Test
+  void logsOnAtThirdNodeWhileTwoAreSilent() {
+    endpoints = List.of(ENDPOINTS.get(0), ENDPOINTS.get(2), new Endpoint("c", "c", "c", 5));
+    endpoints.forEach(this::startWorker);
+    simulation.isolateHost("b");
+    simulation.isolateHost("a");
+
+    assertLogonWithin(12 * SECOND_NS);
+  }
+
+  @Test
+  void logsOnAtNodeThatStartsLateWhileFirstIsSilent() {
+    simulation.isolateHost("b");
+    EmbeddedGatewayClient client = startClient();
+    simulation.runFor(7 * SECOND_NS);
+
+    startWorker(ENDPOINTS.get(2));
+    simulation.runFor(5 * SECOND_NS);
+
+    assertEquals(GatewayState.LOGGED_ON, client.getState());
+  }
+
+  @Test
+  void returnsToRestartedNodeDuringAttemptAtSilentNode() {
+    simulation.isolateHost("a");
+    SimulatedNetwork worker = startWorker(ENDPOINTS.get(0));
+    EmbeddedGatewayClient client = startClient();
+    simulation.runUntil(() -> client.getState() == GatewayState.LOGGED_ON, SECOND_NS);
+    worker.close();
+    simulation.runFor(7 * SECOND_NS);
+    assertEquals(GatewayState.CONNECTING, client.getState());
+
+    startWorker(ENDPOINTS.get(0));
+
+    simulation.runUntil(() -> client.getState() == GatewayState.LOGGED_ON, 2 * SECOND_NS);
+  }
+
   @Override
   public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
 
   @Override
   public void onRefused(long gatewaySequence, RefusalReason reason) {}
 
-  private void startWorker(Endpoint endpoint) {
-    simulation
-        .createNetwork(endpoint.host())
-        .listen(
-            InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port()),
-            Security.PLAIN,
-            ignored -> new ScriptedIngress());
+  private SimulatedNetwork startWorker(Endpoint endpoint) {
+    SimulatedNetwork network = simulation.createNetwork(endpoint.host());
+    network.listen(
+        InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port()),
+        Security.PLAIN,
+        ignored -> new ScriptedIngress());
+    return network;
   }
 
   private void assertLogonWithin(long durationNs) {
@@ -100,7 +138,7 @@ class IngressSelectionTest implements GatewayListener {
   private EmbeddedGatewayClient startClient() {
     SimulatedNetwork network = simulation.createAnonymousNetwork("gateway");
     var settings =
-        GatewaySettings.create("acme", "token", 7, ENDPOINTS, ignored -> Security.PLAIN)
+        GatewaySettings.create("acme", "token", 7, endpoints, ignored -> Security.PLAIN)
             .withLogonTimeout(logonTimeout);
     var client = new EmbeddedGatewayClient(settings, network, this, simulation.getRandom());
     network.addAgent(client);

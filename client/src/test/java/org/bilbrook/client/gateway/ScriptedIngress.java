@@ -12,6 +12,8 @@ import org.bilbrook.protocol.sbe.gateway.LogonDecoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
+import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedEncoder;
+import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 
@@ -42,6 +44,10 @@ final class ScriptedIngress implements ConnectionHandler {
               .firstUnconfirmedGatewaySequence(1)
               .epoch(1)
               .datagramToken(0);
+      connection.send(message, 0, reply.limit());
+    } else if (templateId == StandbyDecoder.TEMPLATE_ID) {
+      StandbyAcceptedEncoder reply =
+          new StandbyAcceptedEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
       connection.send(message, 0, reply.limit());
     } else if (templateId == FrameDecoder.TEMPLATE_ID) {
       FrameDecoder frame =
