@@ -79,6 +79,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
    */
   private @Nullable RelaySession overdueSession;
 
+  /** Whether a full worker has just rejected the candidate, and its host has an untried worker. */
+  private boolean hasUntriedCandidateWorker;
+
   private @Nullable RelayMove move;
   private long earliestMoveTimeNs;
   private long lastCloseTimeNs;
@@ -243,6 +246,8 @@ public final class ParticipantClient implements Agent, AutoCloseable {
    */
   private long runCandidate(RelaySession active, long nowNs) {
     reviewMove(nowNs);
+    boolean isRetryImmediate = hasUntriedCandidateWorker;
+    hasUntriedCandidateWorker = false;
     if (candidate == null && active.isLoggedOn() && !isStopped) {
       // Firms move at different times, so that their handshakes do not coincide.
       double delayFactor =
@@ -256,7 +261,9 @@ public final class ParticipantClient implements Agent, AutoCloseable {
         candidate = openSession(move.getOrigin(), true);
         isUndoingMove = true;
         move = null;
-      } else if (active.isDegraded() && elapsedNs > MOVE_RETRY_DELAY_NS && isMoveAllowed) {
+      } else if (active.isDegraded()
+          && (isRetryImmediate || elapsedNs > MOVE_RETRY_DELAY_NS)
+          && isMoveAllowed) {
         Endpoint backup = relays.selectBackup(relay);
         candidate = backup.node().equals(relay.node()) ? null : openSession(backup, true);
         move = new RelayMove(move == null ? relay : move.getOrigin(), nowNs);
@@ -548,6 +555,10 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       } else if (closed.equals(candidate)) {
         closeCandidate(reason);
         lastCloseTimeNs = network.getClock().nanoTime();
+        if (hasUntriedWorker) {
+          hasUntriedCandidateWorker = true;
+          advanceDeadline(lastCloseTimeNs);
+        }
       } else if (closed.equals(overdueSession)) {
         overdueSession = null;
       }

@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.participant.FeedException;
 import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
@@ -282,6 +284,29 @@ class CutOffRelayTest {
 
     assertEquals(FeedState.LIVE, participant.client.getState());
     assertEquals(70, participant.getLastBatchNumber());
+  }
+
+  @Test
+  void movesToHealthyRelayBehindFullBackup(@TempDir Path directory) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(3, 8));
+    tree.runBatches(50);
+    var firm = new RawParticipant(tree, tree.simulation.createAnonymousNetwork("raw"));
+    RecordingParticipant participant = tree.addParticipant(firm.credentials, FROM_START);
+    tree.runBatches(50);
+    List<String> nodes = firm.credentials.relays().stream().map(Endpoint::node).distinct().toList();
+    for (int workerIndex = 0; workerIndex < 8; workerIndex++) {
+      int port = tree.cluster.getNode(nodes.get(1)).ports().getFirmPort(workerIndex);
+      for (int count = 0; count < 20; count++) {
+        firm.connect(port).logOn();
+        tree.simulation.runFor(MILLISECOND_NS);
+      }
+    }
+    assertEquals(nodes.getFirst(), participant.client.getRelayName());
+
+    tree.simulation.partitionHosts(nodes.getFirst(), "replica-1");
+    tree.simulation.runFor(4 * SECOND_NS);
+
+    assertEquals(nodes.getLast(), participant.client.getRelayName());
   }
 
   /** The new history ends before the client's position, or has other batches up to it. */
