@@ -577,6 +577,11 @@ public final class ParticipantClient implements Agent, AutoCloseable {
         // A backup's workers count as one attempt, since the last relay may cost a timeout.
         relay = relays.selectBackup(lastRelay);
         nextDeadlineNs = lastCloseTimeNs;
+      } else if (hasUntriedWorker && state == FeedState.CONNECTING && relay.equals(lastRelay)) {
+        // So do the last relay's workers, since a backup may cost a timeout.
+        lastRelay = relays.selectWorker(lastRelay);
+        relay = lastRelay;
+        nextDeadlineNs = lastCloseTimeNs;
       } else {
         selectNextRelay(ended);
       }

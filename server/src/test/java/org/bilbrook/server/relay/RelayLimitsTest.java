@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.relay.RawParticipant.Link;
@@ -97,6 +98,30 @@ class RelayLimitsTest {
     tree.simulation.runFor(4000 * MILLISECOND_NS);
 
     assertEquals(nodes.getLast(), participant.client.getRelayName());
+  }
+
+  @Test
+  void feedReachesFreeWorkerOfOwnRelayWhileBackupIsSilent() throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(2, 4));
+    tree.runBatches(50);
+    RawParticipant firm = createParticipant();
+    List<Endpoint> endpoints = firm.credentials.relays();
+    List<String> nodes = endpoints.stream().map(Endpoint::node).distinct().toList();
+    List<Endpoint> workers =
+        endpoints.stream().filter(endpoint -> endpoint.node().equals(nodes.getFirst())).toList();
+    for (Endpoint worker : workers.subList(0, 3)) {
+      for (int count = 0; count < 20; count++) {
+        firm.connect(worker.port()).logOn();
+        tree.simulation.runFor(MILLISECOND_NS);
+      }
+    }
+    tree.simulation.isolateHost(nodes.getLast());
+
+    RecordingParticipant participant =
+        tree.addParticipant(firm.credentials, ParticipantSettings.createDefault());
+    tree.simulation.runFor(2000 * MILLISECOND_NS);
+
+    assertEquals(FeedState.LIVE, participant.client.getState());
   }
 
   private RawParticipant createParticipant() {
