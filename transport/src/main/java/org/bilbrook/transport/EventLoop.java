@@ -1,6 +1,8 @@
 package org.bilbrook.transport;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.agrona.CloseHelper;
@@ -25,6 +27,9 @@ public final class EventLoop implements Executor, AutoCloseable {
    * use up. Off elsewhere, because it makes timers later; see journal/small-host-restart.md.
    */
   private static final boolean IS_HOST_SHARED = Boolean.getBoolean("bilbrook.sharedHost");
+
+  /** Maps each thread that waits in {@link #close} to the thread that it joins. Has no cycle. */
+  private static final Map<Thread, Thread> JOIN_TARGETS = new HashMap<>();
 
   private final Network network;
   private final Agent[] agents;
@@ -84,17 +89,37 @@ public final class EventLoop implements Executor, AutoCloseable {
     return isPassive;
   }
 
-  /** Stops the loop and, unless called from it, waits for its thread to end. */
+  /**
+   * Stops the loop and waits for its thread to end, unless that thread is the caller or waits for
+   * the caller in another loop's {@code close}.
+   */
   @Override
   public void close() {
     isRunning = false;
     network.wakeup();
-    if (!Thread.currentThread().equals(thread)) {
+    if (registerJoin()) {
       try {
         thread.join();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
+      } finally {
+        synchronized (JOIN_TARGETS) {
+          JOIN_TARGETS.remove(Thread.currentThread());
+        }
       }
+    }
+  }
+
+  /** Records that the caller joins {@link #thread}, or returns false if that would deadlock. */
+  private boolean registerJoin() {
+    synchronized (JOIN_TARGETS) {
+      for (Thread target = thread; target != null; target = JOIN_TARGETS.get(target)) {
+        if (target.equals(Thread.currentThread())) {
+          return false;
+        }
+      }
+      JOIN_TARGETS.put(Thread.currentThread(), thread);
+      return true;
     }
   }
 

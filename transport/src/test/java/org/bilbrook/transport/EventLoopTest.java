@@ -8,12 +8,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.concurrent.Agent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class EventLoopTest {
@@ -45,6 +50,28 @@ class EventLoopTest {
       assertSame(failure, error.join());
       assertThrows(RejectedExecutionException.class, () -> loop.execute(() -> {}));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void loopsThatCloseEachOtherDoNotDeadlock(int loopCount) throws InterruptedException {
+    List<EventLoop> loops =
+        Stream.generate(() -> startLoop(IdlePolicy.BLOCKING)).limit(loopCount).toList();
+    var startBarrier = new Phaser(loopCount);
+    var closeLatch = new CountDownLatch(loopCount);
+
+    for (int index = 0; index < loopCount; index++) {
+      EventLoop loop = loops.get(index);
+      EventLoop nextLoop = loops.get((index + 1) % loopCount);
+      loop.execute(
+          () -> {
+            startBarrier.arriveAndAwaitAdvance();
+            nextLoop.close();
+            closeLatch.countDown();
+          });
+    }
+
+    assertTrue(closeLatch.await(30, TimeUnit.SECONDS), "close() did not return within 30 s");
   }
 
   private EventLoop startLoop(IdlePolicy policy) {
