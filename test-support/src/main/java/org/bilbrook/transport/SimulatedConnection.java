@@ -126,6 +126,8 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
         && !isStreamClosed
         && isReadingAllowed()
         && !source.isOutputBlocked
+        && !simulation.isPortDropped(source.network.getHost(), getRemoteAddress().getPort())
+        && !simulation.isPortDropped(network.getHost(), source.getRemoteAddress().getPort())
         && segments.element().arrivalTimeNs() <= simulation.getTimeNs()
         && !simulation.isBlocked(source.network.getHost(), network.getHost());
   }
@@ -161,7 +163,9 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
               + simulation.drawDelayNs(peerHost, host, 0);
       return 0;
     }
-    if (simulation.isBlocked(host, peerHost) || simulation.isBlocked(peerHost, host)) {
+    if (simulation.isBlocked(host, peerHost)
+        || simulation.isBlocked(peerHost, host)
+        || simulation.isPortDropped(peerHost, getRemoteAddress().getPort())) {
       if (nowNs - startTimeNs >= NioConnection.CONNECT_TIMEOUT_NS) {
         close("connect timed out");
       }

@@ -56,6 +56,7 @@ public final class Simulation {
 
   private final long seed;
   private final Set<Integer> blockedPorts = new HashSet<>();
+  private final Map<String, Integer> droppedPortByHost = new HashMap<>();
   private final Random random;
   private final NanoClock clock = this::getTimeNs;
   private final List<SimulatedNetwork> networks = new ArrayList<>();
@@ -218,6 +219,16 @@ public final class Simulation {
   /** Refuses all later connections to {@code port}. */
   public void blockPort(int port) {
     blockedPorts.add(port);
+  }
+
+  /** Drops the packets of all TCP connections to {@code port} of {@code host}, without a reset. */
+  public void setDroppedPort(String host, int port) {
+    droppedPortByHost.put(host, port);
+  }
+
+  boolean isPortDropped(String host, int port) {
+    Integer droppedPort = droppedPortByHost.get(host);
+    return droppedPort != null && droppedPort == port;
   }
 
   /** Resets every connection of {@code host}, and loses the data in flight. */

@@ -33,6 +33,7 @@ import org.bilbrook.protocol.sbe.sequencer.SourceResumeDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.time.PeerTable;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.PassiveAgent;
@@ -91,7 +92,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   /** The least of the last commits that ingresses have reported without a contradiction. */
   private long minReportedIndex = Long.MAX_VALUE;
 
-  /** Holds the name of an ingress once for each of its connections. */
+  /** Holds the name of an ingress once for each of its connections that is not silent. */
   private final Queue<String> ingressNames = new ConcurrentLinkedQueue<>();
 
   private final Queue<Runnable> operatorRequests = new ConcurrentLinkedQueue<>();
@@ -274,7 +275,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     return future;
   }
 
-  /** Returns whether a worker of the ingress {@code name} is connected. Thread-safe. */
+  /**
+   * Returns whether a worker of the ingress {@code name} is connected and not silent. Thread-safe.
+   */
   boolean isIngressConnected(String name) {
     return ingressNames.contains(name);
   }
@@ -360,6 +363,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     for (SourceHandler handler : handlers) {
       handler.link.sendHeartbeat(
           getLeaderTerm(), services.log().getEpoch(), state.getNextSequence());
+      handler.advanceSilenceTimer();
       handler.idleNs += HEARTBEAT_INTERVAL_NS;
       if (handler.idleNs > SOURCE_IDLE_TIMEOUT_NS) {
         handler.link.getConnection().close("the source sent nothing within the idle timeout");
@@ -374,6 +378,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     private final SourceLink link;
     private long idleNs;
 
+    /** Unlike {@code idleNs}, this stays 0 while backpressure disables reading. */
+    private long silenceNs;
+
+    private boolean isResponsive;
+
     /** Such a source must not see a new commit, which would replace its evidence. */
     private boolean hasSeenLostCommit;
 
@@ -385,7 +394,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     public void onConnected(Connection connection) {
       connection.setMaxMessageLength(FragmentWriter.MAX_FRAGMENT_LENGTH);
       handlers.add(this);
-      ingressNames.add(String.valueOf(connection.getPeerName()));
+      setResponsive(true);
       link.sendHeartbeat(getLeaderTerm(), services.log().getEpoch(), state.getNextSequence());
     }
 
@@ -393,6 +402,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       idleNs = 0;
+      restartSilenceTimer();
       int templateId = MessageSchema.SEQUENCER.readTemplateId(buffer, offset, length);
       header.wrap(buffer, offset);
       if (templateId == SourceHeartbeatDecoder.TEMPLATE_ID) {
@@ -409,11 +419,40 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     }
 
     @Override
+    public void onPartialMessage(Connection connection, int receivedLength, long receiveTimeNs) {
+      restartSilenceTimer();
+    }
+
+    @Override
     public void onClosed(Connection connection, String reason) {
-      if (handlers.remove(this)) {
-        ingressNames.remove(String.valueOf(connection.getPeerName()));
-      }
+      handlers.remove(this);
+      setResponsive(false);
       LOG.info("Ingress worker {} disconnected: {}", link.getSourceId(), reason);
+    }
+
+    void advanceSilenceTimer() {
+      silenceNs = link.isReadEnabled() ? silenceNs + HEARTBEAT_INTERVAL_NS : 0;
+      if (silenceNs > PeerTable.SILENCE_TIMEOUT_NS) {
+        setResponsive(false);
+      }
+    }
+
+    private void restartSilenceTimer() {
+      silenceNs = 0;
+      setResponsive(true);
+    }
+
+    private void setResponsive(boolean isNowResponsive) {
+      if (isResponsive == isNowResponsive) {
+        return;
+      }
+      isResponsive = isNowResponsive;
+      String ingressName = String.valueOf(link.getConnection().getPeerName());
+      if (isResponsive) {
+        ingressNames.add(ingressName);
+      } else {
+        ingressNames.remove(ingressName);
+      }
     }
 
     private void checkCommits(SourceHeartbeatDecoder heartbeat) {

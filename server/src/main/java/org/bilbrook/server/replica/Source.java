@@ -186,7 +186,7 @@ final class Source {
 
   void setPaused(boolean shouldPause) {
     if (isPaused != shouldPause && link != null) {
-      link.getConnection().setReadEnabled(!shouldPause);
+      link.setReadEnabled(!shouldPause);
       isPaused = shouldPause;
     }
   }

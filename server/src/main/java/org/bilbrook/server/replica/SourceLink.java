@@ -41,6 +41,7 @@ final class SourceLink {
   private long commitIndex;
   private long commitHorizonNs;
   private long horizonNs;
+  private boolean isReadEnabled = true;
   private boolean isDraining;
   private boolean isClockDoubtful;
   private int unansweredStatusCount;
@@ -54,6 +55,15 @@ final class SourceLink {
 
   Connection getConnection() {
     return connection;
+  }
+
+  boolean isReadEnabled() {
+    return isReadEnabled;
+  }
+
+  void setReadEnabled(boolean isEnabled) {
+    isReadEnabled = isEnabled;
+    connection.setReadEnabled(isEnabled);
   }
 
   int getSourceId() {

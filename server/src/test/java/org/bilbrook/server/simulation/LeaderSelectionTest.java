@@ -95,6 +95,36 @@ class LeaderSelectionTest {
     run.assertTrading();
   }
 
+  /** The leader's end of each connection stays open, because no reset arrives. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void replacesLeaderWhosePortDropsPackets(int portOffset) {
+    run.simulation.setDroppedPort(leader.name, leader.config.ports().basePort() + portOffset);
+
+    run.runForMs(2200);
+
+    assertNotEquals(leader, run.findLeader());
+    run.runForMs(3000);
+    assertEquals(initialTerm + 1, run.getTerm());
+    run.assertTrading();
+  }
+
+  /** The durations are below, just above and far above the silence timeout. */
+  @ParameterizedTest
+  @ValueSource(ints = {550, 700, 1500})
+  void keepsLeaderWhileIngressOrRelayIsPaused(int pauseMs) {
+    for (ServiceHost host : run.cluster.services) {
+      if (host.config.role() != NodeRole.REPLICA) {
+        host.setPaused(true);
+        run.runForMs(pauseMs);
+        host.setPaused(false);
+        run.runForMs(500);
+      }
+    }
+
+    assertEquals(initialTerm, run.getTerm());
+  }
+
   private void limitReplicationRate(ReplicaHost replica) {
     List<String> names = run.cluster.replicas.stream().map(host -> host.name).toList();
     run.simulation.limitPortRate(

@@ -13,6 +13,7 @@ import org.bilbrook.protocol.sbe.feed.StripePositionDecoder;
 import org.bilbrook.protocol.sbe.feed.StripeRequestDecoder;
 import org.bilbrook.protocol.sbe.feed.StripeTicketEncoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeepaliveEncoder;
+import org.bilbrook.server.node.time.PeerTable;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 
@@ -116,6 +117,7 @@ public final class ChildRelays {
     subscriberNames =
         children.stream()
             .filter(child -> child.hasReported && child.subscribers.size() >= child.ticketCount)
+            .filter(child -> nowNs - child.lastMessageTimeNs <= PeerTable.SILENCE_TIMEOUT_NS)
             .map(child -> String.valueOf(child.connection.getPeerName()))
             .collect(Collectors.toSet());
     for (Child child : children) {

@@ -19,6 +19,13 @@ public final class PeerTable {
   /** The delay of a peer that has been silent for this long, or was never heard. */
   public static final long MAX_DELAY_NS = 1_000_000_000;
 
+  /**
+   * A connection without data for this long may be half-open, and fails {@link #isConnected}. It
+   * exceeds half of {@link #MAX_DELAY_NS}, so that the first replica to time out a paused peer does
+   * not measure twice the delay of the others.
+   */
+  public static final long SILENCE_TIMEOUT_NS = 600_000_000;
+
   /** A replica's health measures, and whether it finds itself too slow to lead. */
   public record Report(List<Long> delaysNs, boolean isSlow) {
     public static final Report NONE = new Report(List.of(), false);
