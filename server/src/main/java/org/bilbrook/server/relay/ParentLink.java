@@ -12,6 +12,7 @@ import org.bilbrook.protocol.sbe.feed.StripePositionEncoder;
 import org.bilbrook.protocol.sbe.feed.StripeRequestEncoder;
 import org.bilbrook.protocol.sbe.feed.StripeTicketDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeepaliveDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.ChildRelays;
@@ -36,14 +37,22 @@ final class ParentLink implements ConnectionHandler {
 
   private static final long CONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Allows for two consecutive TCP retransmission timeouts. */
+  private static final long STRIPE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final TreeNode node;
+  private final boolean isReplica;
   private final String name;
   private final int stripeMask;
   private final Receiver receiver;
   private final ReconnectingLink link;
   private final FeedCodec codec = new FeedCodec();
   private final StripeDecoder stripeDecoder = new StripeDecoder();
+  private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
   private final List<Connection> stripeConnections = new ArrayList<>();
+  private final List<StripeHandler> stripeHandlers = new ArrayList<>();
+  private long lastKeyBatchNumber;
+  private long keepaliveTimeNs;
   private long lastStripeBatchNumber;
   private long leaderContactTimeNs;
 
@@ -52,11 +61,9 @@ final class ParentLink implements ConnectionHandler {
     this.stripeMask = stripeMask;
     this.receiver = receiver;
     name = parent.name();
+    isReplica = parent.role() == NodeRole.REPLICA;
     leaderContactTimeNs = node.getMonotonicTimeNs() - LeaderTracker.LEADER_TIMEOUT_NS;
-    int port =
-        parent.role() == NodeRole.REPLICA
-            ? parent.ports().getDistributionPort()
-            : parent.ports().getPeerPort(0);
+    int port = isReplica ? parent.ports().getDistributionPort() : parent.ports().getPeerPort(0);
     link =
         new ReconnectingLink(
             node.network(),
@@ -114,7 +121,13 @@ final class ParentLink implements ConnectionHandler {
     int templateId = codec.readHeader(buffer, offset, length);
     if (templateId == StripeTicketDecoder.TEMPLATE_ID) {
       connectStripe(connection, codec.wrapDecoder(new StripeTicketDecoder()));
-    } else if (templateId != TreeKeepaliveDecoder.TEMPLATE_ID) {
+    } else if (templateId == TreeKeepaliveDecoder.TEMPLATE_ID) {
+      checkStripeTimeouts(connection, receiveTimeNs);
+    } else {
+      // A replica sends every stripe before its key. A relay also forwards keys without stripes.
+      if (isReplica && templateId == TreeKeyDecoder.TEMPLATE_ID) {
+        lastKeyBatchNumber = codec.wrapDecoder(keyDecoder).batchNumber();
+      }
       leaderContactTimeNs = receiveTimeNs;
       receiver.onTreeMessage(templateId, codec);
     }
@@ -124,17 +137,31 @@ final class ParentLink implements ConnectionHandler {
   public void onClosed(Connection connection, String reason) {
     stripeConnections.forEach(data -> data.close("key connection closed"));
     stripeConnections.clear();
+    stripeHandlers.clear();
+    lastKeyBatchNumber = 0;
+  }
+
+  /** Runs at each keepalive, and limits the step so that a pause of either end does not count. */
+  private void checkStripeTimeouts(Connection keyConnection, long nowNs) {
+    long elapsedNs = Math.clamp(nowNs - keepaliveTimeNs, 0, 2 * ChildRelays.HEARTBEAT_INTERVAL_NS);
+    keepaliveTimeNs = nowNs;
+    for (StripeHandler handler : stripeHandlers) {
+      handler.advanceSilenceTimer(elapsedNs);
+      if (handler.silenceNs > STRIPE_TIMEOUT_NS) {
+        keyConnection.close("stripe connection timed out after batch " + handler.batchNumber);
+        return;
+      }
+    }
   }
 
   private void connectStripe(Connection keyConnection, StripeTicketDecoder reply) {
     byte[] ticket = new byte[StripeTicketDecoder.ticketLength()];
     reply.getTicket(ticket, 0, ticket.length);
+    var handler = new StripeHandler(keyConnection);
+    stripeHandlers.add(handler);
     Connection data =
         node.network()
-            .connect(
-                keyConnection.getRemoteAddress(reply.dataPort()),
-                Security.PLAIN,
-                new StripeHandler(keyConnection));
+            .connect(keyConnection.getRemoteAddress(reply.dataPort()), Security.PLAIN, handler);
     data.setMaxMessageLength(BatchEncryptor.MAX_MESSAGE_LENGTH);
     codec.sendMessage(
         data::send, codec.startMessage(new AttachEncoder()).putTicket(ticket, 0, ticket.length));
@@ -143,16 +170,39 @@ final class ParentLink implements ConnectionHandler {
 
   private final class StripeHandler implements ConnectionHandler {
     private final Connection keyConnection;
+    private boolean isConnected;
+    private long batchNumber;
+    private long silenceNs;
 
     StripeHandler(Connection keyConnection) {
       this.keyConnection = keyConnection;
+    }
+
+    /**
+     * Counts {@code elapsedNs} if a stripe is outstanding. Stripe connections have no heartbeat, so
+     * only a key without its stripe shows that one is half-open.
+     */
+    void advanceSilenceTimer(long elapsedNs) {
+      silenceNs = isConnected && batchNumber < lastKeyBatchNumber ? silenceNs + elapsedNs : 0;
+    }
+
+    @Override
+    public void onConnected(Connection established) {
+      isConnected = true;
+    }
+
+    @Override
+    public void onPartialMessage(Connection source, int receivedLength, long receiveTimeNs) {
+      silenceNs = 0;
     }
 
     @Override
     public void onMessage(
         Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       codec.readMessage(stripeDecoder, buffer, offset, length);
-      lastStripeBatchNumber = stripeDecoder.batchNumber();
+      silenceNs = 0;
+      batchNumber = stripeDecoder.batchNumber();
+      lastStripeBatchNumber = batchNumber;
       receiver.onStripe(stripeDecoder, codec);
     }
 

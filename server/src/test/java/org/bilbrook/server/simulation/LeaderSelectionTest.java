@@ -97,7 +97,7 @@ class LeaderSelectionTest {
 
   /** The leader's end of each connection stays open, because no reset arrives. */
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {4, 5, 7})
   void replacesLeaderWhosePortDropsPackets(int portOffset) {
     run.simulation.setDroppedPort(leader.name, leader.config.ports().basePort() + portOffset);
 
