@@ -1,10 +1,23 @@
 # What the fixes of 0.3.0 cost at the peak rate
 
-[Performance](../docs/reference/performance.md#one-machine) has the last comparison with 0.2.0, of 031e1462. Later commits change flagged clocks, retention, the
+[Performance](../docs/reference/performance.md#one-machine) has the last full comparison with 0.2.0, of 031e1462. Later commits change flagged clocks, retention, the
 outcome quota and the clients' order of endpoints. Each comparison alternated three runs of each version on 32 vCPUs.
 
 Two earlier builds gave the figures below. The slower recovery from a killed ingress showed in five of their six pairs, but not in the last comparison.
 No change was aimed at it, and its cause is not established. Nor is that of the last comparison's slower recovery from a partitioned leader.
+
+## 931a613d
+
+A later check that kept fewer figures. No run had a violation. The host was contended in 0.2.0's first run. With faults, 0.3.0's p99 was higher in all three pairs.
+
+| | 0.3.0 | 0.2.0 |
+|---|---|---|
+| `peak.toml`: orders refused | 15, 0, 3 | 349,438; 46; 62 |
+| `peak.toml`: latency p50 | 8.9, 6.7, 5.8 ms | 495, 5.2, 6.1 ms |
+| `peak.toml`: latency p99 | 26, 23, 21 ms | 1,363; 24; 21 ms |
+| `faults.toml`: latency p99 | 89, 116, 41 ms | 45, 54, 37 ms |
+| `faults.toml`: refused as `OVERLOADED` | 4.7, 2.8, 3.6 million | 4.5, 3.4, 3.5 million |
+| `faults.toml`: refused as late | 447; 16,374; 2,233 | 404,190; 307,982; 20 |
 
 ## c075b56b
 
