@@ -216,6 +216,11 @@ public final class LogReplica implements ReplicatedLog {
     return consensus.isCommitLost();
   }
 
+  /** See {@link Consensus#getLeaderlessNs}. */
+  public long getLeaderlessNs() {
+    return consensus.getLeaderlessNs();
+  }
+
   @Override
   public LogStatus getStatus() {
     Consensus.Summary summary = consensus.getSummary();

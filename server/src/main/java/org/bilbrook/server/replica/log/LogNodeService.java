@@ -79,7 +79,7 @@ public final class LogNodeService {
                 .collect(Collectors.toMap(name -> name, _ -> "no connection to its log port")));
     context.addReadinessCheck("log is restored", () -> log.getStatus().restored());
     context.addReadinessCheck(
-        "a leader is reachable", () -> log.getConsensus().getLeaderlessNs() < LEADER_TIMEOUT_NS);
+        "a leader is reachable", () -> log.getLeaderlessNs() < LEADER_TIMEOUT_NS);
     addMetrics(context, log);
     context
         .getMetrics()
