@@ -13,4 +13,7 @@ after 1.7 s, and `status` exited with 1. The protocol is unchanged.
 **Cost and limits.** A stall of 1 s on one stripe connection now also closes the key connection. A half-open stripe connection to a follower is
 detected only once it leads, or by the TCP keepalive. Between two relays only the TCP keepalive applies, because a relay also forwards keys without stripes.
 
+**Open regression.** An independent model tester of the fix dropped the packets to every replica's batch port for 14 s. The leadership moved two or three times, because the followers'
+half-open connections count as working. No order was refused, so the fix stays. `LeaderSelectionTest.keepsLeaderWhileEveryBatchPortDropsPackets` is expected to fail.
+
 **Test.** `LeaderSelectionTest.replacesLeaderWhosePortDropsPackets`.

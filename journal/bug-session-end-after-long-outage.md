@@ -18,7 +18,7 @@ ingress only every 1.5 s. In a simulation, 8 of 24 outages of 11 to 22.5 s ended
 
 | Option | Result |
 |---|---|
-| Log on as soon as the standby connection is accepted | 6 of 24, because the standby's attempts are 300 to 900 ms apart and also go to the unreachable host. Adopted later for [another bug](bug-gateway-misses-healthy-ingress.md) |
+| Log on as soon as the standby connection is accepted | 6 of 24, because the standby's attempts are 300 to 900 ms apart and also go to the unreachable host. Not kept |
 | A shorter connect timeout | Not tried. It would abandon the slow handshakes of the fixed case |
 | A longer timeout at the leader | Not tried. A dead client's orders would rest for longer than the documented 1 s |
 

@@ -40,8 +40,10 @@ An independent model tester of the fix found both, and judged the replaced expec
 
 | Symptom | Cause and fix | Test |
 |---|---|---|
-| After a restore was undone, `kept_sequence` was 100 although all 1,100 orders survived | The ingress that revealed the epoch's end had been down before it, so later terms looked like a rollback's. It now reports the horizon that it stored in the next epoch | `RollbackTest.keptSequenceIncludesTermsThatRevealingIngressMissed` |
+| After a restore was undone, `kept_sequence` was 100 although all 1,100 orders survived | The ingress that revealed the epoch's end had been down before it, so later terms looked like a rollback's. **Open.** Reporting the next epoch's horizon in place of its own fixed this. But another tester then got 400 for 100, over lost orders, by repeating a recovery from a copy of the logs, so that was reverted. Reporting both horizons was not tried | `RollbackTest.keptSequenceIncludesTermsThatRevealingIngressMissed`, expected to fail |
 | After two rollbacks it was 400, although orders 101 to 200 were lost | Only the latest lost commit counted. Now all do | `RolledBackLogTest.keptSequenceExcludesOrdersAfterFirstOfTwoRollbacks` |
+
+**Also open.** With two ingresses, that repeated recovery gives a `kept_sequence` over lost orders with or without the reverted change. It has no test.
 
 ## Two leads from reading
 

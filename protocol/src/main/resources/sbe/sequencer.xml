@@ -46,7 +46,7 @@
     <field name="observedHorizonNs" id="5" type="int64" description="The commitHorizonNs that came with observedCommitIndex, or 0"/>
     <field name="storedEpoch" id="6" type="int64" description="The replica's epoch if this ingress has stored a commit of it, or 0"/>
     <field name="storedCommitIndex" id="7" type="int64" description="The stored observedCommitIndex, or 0"/>
-    <field name="storedHorizonNs" id="8" type="int64" description="The stored observedHorizonNs, or 0; that of the next epoch if it is later"/>
+    <field name="storedHorizonNs" id="8" type="int64" description="The stored observedHorizonNs, or 0"/>
     <field name="hasStoredEpochEnded" id="9" type="Flag" description="This ingress has stored a commit of a later epoch than storedEpoch"/>
   </sbe:message>
   <sbe:message name="SourceResume" id="2" description="To the leader of the highest term, once per term and connection. Nothing below is sent until SourceAccepted">

@@ -74,6 +74,12 @@ final class IngressConnector {
   private final List<Endpoint> endpoints;
   private final boolean hasOneNode;
 
+  /**
+   * Whether half of {@code logonTimeout} ends before the first attempt does. The standby link then
+   * starts at that time, and the link that connects first sends the logon.
+   */
+  private final boolean isLogonTimeoutShort;
+
   private final NanoClock clock;
   private final RandomGenerator random;
   private final Listener listener;
@@ -121,12 +127,9 @@ final class IngressConnector {
     candidate = new IngressLink(settings, network, linkListener);
     dueNs = clock.nanoTime();
     candidateEndNs = dueNs;
-    // Without a logon by standbyStartNs, both links connect, and the first sends the logon.
     Duration standbyDelay = settings.logonTimeout().dividedBy(2);
-    boolean isLogonTimeoutShort =
-        standbyDelay.compareTo(Duration.ofNanos(IngressLink.COLD_TIMEOUT_NS)) < 0;
-    standbyStartNs =
-        dueNs + (isLogonTimeoutShort ? standbyDelay.toNanos() : IngressLink.COLD_TIMEOUT_NS);
+    isLogonTimeoutShort = standbyDelay.compareTo(Duration.ofNanos(IngressLink.COLD_TIMEOUT_NS)) < 0;
+    standbyStartNs = dueNs + (isLogonTimeoutShort ? standbyDelay.toNanos() : 0);
   }
 
   /** Returns the active link's connection, or null. */
@@ -166,7 +169,9 @@ final class IngressConnector {
     if (failure != null) {
       replaceActiveIngress(failure);
     }
-    return active.doWork() + maintainStandby(nowNs) + (hasLoggedOn ? maintainCandidate(nowNs) : 0);
+    return active.doWork()
+        + (hasLoggedOn || isLogonTimeoutShort ? maintainStandby(nowNs) : 0)
+        + (hasLoggedOn ? maintainCandidate(nowNs) : 0);
   }
 
   void close() {
@@ -345,12 +350,6 @@ final class IngressConnector {
       }
       if (state == State.MOVING) {
         startMove();
-      } else if (state == State.CONNECTING
-          && standby.isOnStandby()
-          && active.getConnection() == null) {
-        // The other attempt may wait for a silent node. It continues as the standby link.
-        swapLinks();
-        sendLogon(active);
       }
     }
 

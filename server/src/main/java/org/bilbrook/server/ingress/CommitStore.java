@@ -37,13 +37,10 @@ public final class CommitStore {
     return findCommit(earlierCommits, epoch);
   }
 
-  /** Returns the stored commit of the epoch that followed {@code epoch}, if any. Thread-safe. */
-  CommitCheckpoint findCommitOfNextEpoch(long epoch) {
+  /** Returns whether a commit of a later epoch than {@code epoch} is stored. Thread-safe. */
+  boolean hasEpochEnded(long epoch) {
     List<CommitCheckpoint> commits = stored;
-    int nextIndex = commits.indexOf(findCommit(commits, epoch)) + 1;
-    return nextIndex > 0 && nextIndex < commits.size()
-        ? commits.get(nextIndex)
-        : CommitCheckpoint.NONE;
+    return findCommit(commits, epoch).index() > 0 && commits.getLast().epoch() != epoch;
   }
 
   /** Thread-safe. */

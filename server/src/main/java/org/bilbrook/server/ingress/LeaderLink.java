@@ -296,17 +296,14 @@ final class LeaderLink {
 
   private DirectBuffer encodeHeartbeat(long replicaEpoch) {
     CommitCheckpoint stored = commitStore.findEarlierCommit(replicaEpoch);
-    // This ingress may have been down at the end of the epoch, which the next epoch's commit
-    // bounds.
-    CommitCheckpoint next = commitStore.findCommitOfNextEpoch(stored.epoch());
     return heartbeat
         .epoch(epoch)
         .observedCommitIndex(observedCommitIndex)
         .observedHorizonNs(commitHorizonNs)
         .storedEpoch(stored.epoch())
-        .hasStoredEpochEnded(next.index() > 0 ? Flag.YES : Flag.NO)
+        .hasStoredEpochEnded(commitStore.hasEpochEnded(stored.epoch()) ? Flag.YES : Flag.NO)
         .storedCommitIndex(stored.index())
-        .storedHorizonNs(Math.max(stored.horizonNs(), next.horizonNs()))
+        .storedHorizonNs(stored.horizonNs())
         .buffer();
   }
 

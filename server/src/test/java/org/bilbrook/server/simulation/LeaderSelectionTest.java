@@ -109,6 +109,18 @@ class LeaderSelectionTest {
     run.assertTrading();
   }
 
+  @Test
+  @ExpectedFailure("journal/bug-half-open-stripe-connection.md")
+  void keepsLeaderWhileEveryBatchPortDropsPackets() {
+    for (ReplicaHost replica : run.cluster.replicas) {
+      run.simulation.setDroppedPort(replica.name, replica.config.ports().basePort() + 7);
+    }
+
+    run.runForMs(6000);
+
+    assertEquals(initialTerm, run.getTerm());
+  }
+
   /** The durations are below, just above and far above the silence timeout. */
   @ParameterizedTest
   @ValueSource(ints = {550, 700, 1500})

@@ -20,6 +20,7 @@ import org.bilbrook.server.node.admin.RegistryPublisher;
 import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -198,6 +199,7 @@ class RollbackTest {
   }
 
   @Test
+  @ExpectedFailure("journal/bug-stale-ingress-confirms-rollback.md")
   void keptSequenceIncludesTermsThatRevealingIngressMissed() {
     ServiceHost staleIngress = ingresses.getLast();
     long staleSequence = cluster.checker.getLastSequence();
