@@ -9,7 +9,7 @@ from typing import NamedTuple
 from bilbrook.wire import PROBE_FORMAT, ServiceError, encode_message, encode_text, unpack_checked
 
 SCHEMA_ID = 2
-SCHEMA_VERSION = 2
+SCHEMA_VERSION = 3
 LOGON, FRAME, STANDBY, STANDBY_ECHO = 1, 2, 3, 9
 LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT, STANDBY_ACCEPTED, MOVE = 10, 11, 12, 13, 14, 15
 FATAL_DISCONNECT_CODES = frozenset({1, 2, 3, 4, 9})
@@ -81,7 +81,14 @@ def encode_logon(
     is_publisher: bool,
 ) -> bytes:
     block = struct.pack(
-        "<qqH??q", instance_id, attempt, gateway_id, epoch != 0, is_publisher, epoch
+        "<qqH??qH49x",
+        instance_id,
+        attempt,
+        gateway_id,
+        epoch != 0,
+        is_publisher,
+        epoch,
+        SCHEMA_VERSION,
     )
     return _encode_message(LOGON, block, encode_text(firm) + encode_text(token))
 
@@ -89,7 +96,7 @@ def encode_logon(
 def encode_standby(
     firm: str, token: str, gateway_id: int, *, is_publisher: bool, is_preferred: bool
 ) -> bytes:
-    block = struct.pack("<H??", gateway_id, is_publisher, is_preferred)
+    block = struct.pack("<H??H", gateway_id, is_publisher, is_preferred, SCHEMA_VERSION)
     return _encode_message(STANDBY, block, encode_text(firm) + encode_text(token))
 
 

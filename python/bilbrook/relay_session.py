@@ -26,7 +26,7 @@ from bilbrook.wire import (
 )
 
 SCHEMA_ID = 3
-VERSION = 3
+VERSION = 4
 _LOGON, _REJECT, _ATTACH, _CIPHERTEXT, _KEY, _HEARTBEAT, _PROGRESS = 1, 3, 4, 5, 6, 7, 8
 _LOCATE, _LOCATE_REPLY, _SUBSCRIBE, _SEALED = 9, 10, 11, 12
 _RETRYABLE_STATUSES = (1, 5)
@@ -72,12 +72,11 @@ class Key:
 
 
 def encode_logon(firm: str, token: str) -> bytes:
-    return _encode_feed_message(_LOGON, b"", encode_text(firm) + encode_text(token))
+    block = struct.pack("<Hx", VERSION)
+    return _encode_feed_message(_LOGON, block, encode_text(firm) + encode_text(token))
 
 
 def decode_key(message: Message) -> Key:
-    if len(message.block) < struct.calcsize(f"<{_KEY_FORMAT}"):
-        raise ServiceError("the relay's Key lacks maxLeadNs; upgrade the cluster to 0.3.0")
     return Key(*message.unpack_fields(_KEY_FORMAT))
 
 
@@ -345,10 +344,6 @@ class RelaySession:
                 self._discard_refuted_probes(_read_unslewed_clock_ns())
 
     def _process_heartbeat(self, message: Message) -> None:
-        if len(message.block) < struct.calcsize(f"<{_HEARTBEAT_FORMAT}"):
-            raise ServiceError(
-                "the relay's Heartbeat lacks nextBatchNumber; upgrade the cluster to 0.3.0"
-            )
         flags, next_batch_number = message.unpack_fields(_HEARTBEAT_FORMAT)
         self._record_relay_state(message, flags)
         is_batch_missing = next_batch_number > self._next_batch_number

@@ -12,9 +12,10 @@ from typing import Any, NamedTuple
 
 SCHEMA_VERSION = 1
 NO_ECHO = -(2**63)
+NO_RAW_TIME = -(2**63)
 # Above every max_window, so that the service refuses the frame's orders.
 UNOBSERVED_BOUND_NS = 3600 * 10**9
-PROBE_FORMAT = "qqqqqi"
+PROBE_FORMAT = "qqqqqiq"
 CONNECT_TIMEOUT_S = 5.0
 
 # The failures after which a client tries another endpoint.
@@ -94,6 +95,7 @@ class Probe(NamedTuple):
     held_ns: int
     reported_bound_ns: int
     step_count: int
+    raw_monotonic_ns: int = NO_RAW_TIME
 
 
 class SystemClock:

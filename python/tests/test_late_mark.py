@@ -24,7 +24,7 @@ def test_adds_max_lead_to_lag(
 
 
 def test_rejects_key_without_max_lead() -> None:
-    with pytest.raises(ServiceError, match="upgrade the cluster"):
+    with pytest.raises(ServiceError, match="malformed message"):
         relay_session.decode_key(Message(6, bytes(105), b"", 0))
 
 

@@ -24,7 +24,7 @@ def test_signals_each_step_once_and_no_stall(monkeypatch: pytest.MonkeyPatch) ->
     for step_ns, next_stall_ns in [(0, 0), (0, 3_000_000), (-500_000, 0), (0, 0), (10**9, 0)]:
         offset_ns += step_ns
         stall_ns = next_stall_ns
-        step_counts.append(prober.sample_probe()[-1])
+        step_counts.append(prober.sample_probe().step_count)
 
     assert step_counts == [0, 0, 1, 1, 2]
 

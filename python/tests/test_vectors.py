@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from bilbrook import Acknowledgement, Record, Refusal, RefusalReason, relay_session
 from bilbrook import gateway_messages as messages
 from bilbrook.batch import Ciphertext, decode_batch
-from bilbrook.wire import decode_message
+from bilbrook.wire import Probe, decode_message
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
@@ -38,7 +38,7 @@ def test_encodes_standby() -> None:
 
 
 def test_encodes_frame() -> None:
-    probe = (1100, 50, 900, 20, -1, 0)
+    probe = Probe(1100, 50, 900, 20, -1, 0)
 
     frame = messages.encode_frames(1, 0, 1000, probe, [messages.Order(1005, b"hi")])
 

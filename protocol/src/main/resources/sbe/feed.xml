@@ -1,12 +1,12 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The feed and the relay tree. docs/reference/feed-protocol.md describes a participant's exchanges. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="org.bilbrook.protocol.sbe.feed" id="3" version="3" byteOrder="littleEndian">
+                   package="org.bilbrook.protocol.sbe.feed" id="3" version="4" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <type name="Bytes16" primitiveType="uint8" length="16"/>
     <type name="Sha256" primitiveType="uint8" length="32"/>
-    <type name="EncodedProbe" primitiveType="uint8" length="44"/>
+    <type name="EncodedProbe" primitiveType="uint8" length="52"/>
     <composite name="RelayTime" description="Lets a participant bracket market time">
       <type name="sendTimeNs" primitiveType="int64" description="Market time; 0 while the relay is not synchronized"/>
       <type name="probeMonotonicNs" primitiveType="int64" description="Copied from the participant's last probe"/>
@@ -19,6 +19,12 @@
       <choice name="replayed">3</choice>
       <choice name="modelOnly">4</choice>
       <choice name="noLeader">5</choice>
+      <choice name="sessionTag" description="The Key's digest starts with this session's Poly1305 tag of the ciphertext">6</choice>
+      <choice name="streamHeads" description="A StreamHeads follows the Key in the same Sealed">7</choice>
+    </set>
+    <set name="LogonOptions" encodingType="uint8">
+      <choice name="sessionTag" description="The client prefers a session tag to the SHA-256 digest">0</choice>
+      <choice name="standby" description="The session uses none of the relay's capacity until it subscribes">1</choice>
     </set>
     <enum name="Status" encodingType="uint8">
       <validValue name="OK">0</validValue>
@@ -34,6 +40,8 @@
   </types>
 
   <sbe:message name="Logon" id="1" description="A firm's first message on its control connection">
+    <field name="maxVersion" id="3" type="uint16" description="The newest version that the client supports. The header has the oldest"/>
+    <field name="options" id="4" type="LogonOptions"/>
     <data name="firm" id="1" type="text"/>
     <data name="token" id="2" type="text"/>
   </sbe:message>
@@ -92,6 +100,22 @@
   </sbe:message>
   <sbe:message name="Sealed" id="12" description="Followed by the AES-GCM ciphertext of a Key or a Heartbeat">
     <field name="nonce" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ServerStatus" id="13" description="On the control connection, where no batch delays it">
+    <field name="progress" id="1" type="ServerProgress"/>
+  </sbe:message>
+  <sbe:message name="SelectTopics" id="14" description="Before Subscribe, and repeated for a long list: limits the session to these topics and the firm's private stream">
+    <field name="isFromSnapshot" id="1" type="uint8" description="1 to start each topic at its latest complete snapshot"/>
+    <group name="topics" id="2">
+      <data name="topic" id="3" type="text"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="StreamHeads" id="15" description="Proves that a session has missed no result. It travels with the Key, because its length reveals a fill">
+    <group name="streams" id="1" description="The session's streams whose head has changed since the previous Key; all of them with the first">
+      <field name="streamId" id="2" type="int32" description="0 for the firm's private stream"/>
+      <field name="nextStreamSequence" id="3" type="int64"/>
+    </group>
+    <data name="results" id="4" type="bytes" description="The batch's results that this session may read and its ciphertext lacks"/>
   </sbe:message>
 
   <sbe:message name="TreeKey" id="20" description="Down the tree after commit. In a reply to a FetchRequest, the ciphertexts follow it">

@@ -1,11 +1,11 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages between a gateway and an ingress worker. docs/reference/gateway-protocol.md gives the rules. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.gateway" id="2" version="2" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.gateway" id="2" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
-    <type name="probe" primitiveType="uint8" length="44" description="The encoding of core.clock.Probe"/>
-  <type name="datagramKey" primitiveType="uint8" length="16"/>
+    <type name="probe" primitiveType="uint8" length="52" description="The encoding of core.clock.Probe"/>
+    <type name="datagramKey" primitiveType="uint8" length="16"/>
   </types>
 
   <!-- Gateway to ingress -->
@@ -17,6 +17,10 @@
     <field name="isReconnect" id="5" type="uint8" description="1 if a logon of this client instance was accepted before"/>
     <field name="isPublisher" id="6" type="uint8" description="1 to publish results, 0 to submit orders"/>
     <field name="epoch" id="9" type="int64" description="From the client instance's LogonAccepted, or 0 before the first"/>
+    <field name="maxVersion" id="10" type="uint16" description="The newest version that the client supports. The header has the oldest"/>
+    <field name="receipt" id="11" type="CommitReceipt" description="From the latest Receipt"/>
+    <field name="switchGatewaySequence" id="12" type="int64" description="In a planned move, the first order that takes this connection; otherwise 0"/>
+    <field name="isConditional" id="13" type="uint8" description="1 to fail instead of fencing a live client"/>
     <data name="firm" id="7" type="text"/>
     <data name="token" id="8" type="text"/>
   </sbe:message>
@@ -34,6 +38,7 @@
     <field name="gatewayId" id="1" type="uint16"/>
     <field name="isPublisher" id="2" type="uint8"/>
     <field name="isPreferred" id="3" type="uint8" description="1 if this worker is the gateway's first endpoint"/>
+    <field name="maxVersion" id="6" type="uint16" description="The newest version that the client supports. The header has the oldest"/>
     <data name="firm" id="4" type="text"/>
     <data name="token" id="5" type="text"/>
   </sbe:message>
@@ -41,6 +46,11 @@
   <sbe:message name="StandbyEcho" id="9" description="Optional, on the session's connection: reports a StandbyAccepted of the standby connection">
     <field name="marketTimeNs" id="1" type="int64" description="From that message"/>
     <field name="receiveTimeNs" id="2" type="int64" description="Its arrival on the probes' monotonic clock"/>
+  </sbe:message>
+
+  <sbe:message name="OutcomeRequest" id="4" description="Asks for outcomes that the log retains, confirmed or not. At most one is unanswered">
+    <field name="firstGatewaySequence" id="1" type="int64"/>
+    <field name="endGatewaySequence" id="2" type="int64" description="Exclusive"/>
   </sbe:message>
 
   <!-- Ingress to gateway -->
@@ -62,6 +72,7 @@
     <field name="nextGatewaySequence" id="20" type="int64" description="The first order that this session has not received"/>
     <field name="datagramNumber" id="21" type="int64" description="The highest one received, or 0"/>
     <field name="lostDatagramCount" id="22" type="int32" description="Lower numbers that were skipped"/>
+    <field name="gatewaySequenceLimit" id="23" type="int64" description="The client may send the orders below this number. Confirmations raise it"/>
   </sbe:message>
 
   <sbe:message name="Outcomes" id="12" description="protocol.OutcomeBlock entries follow, to the end of the message"/>
@@ -76,5 +87,22 @@
   </sbe:message>
 
   <sbe:message name="Move" id="15" description="On either connection: send Logon on the standby connection, and use the session until it is accepted"/>
-<sbe:message name="UseStream" id="16" description="A datagram is lost or overdue: resend on the stream from the last Status's nextGatewaySequence"/>
+
+  <sbe:message name="UseStream" id="16" description="A datagram is lost or overdue: resend on the stream from the last Status's nextGatewaySequence"/>
+
+  <sbe:message name="StoredOutcomes" id="17" description="Answers an OutcomeRequest with a prefix of its range. protocol.OutcomeBlock entries follow, to the end of the message">
+    <field name="firstGatewaySequence" id="1" type="int64" description="Above the requested one if retention has deleted outcomes"/>
+  </sbe:message>
+
+  <sbe:message name="Receipt" id="18" description="To be presented in the next Logon">
+    <field name="receipt" id="1" type="CommitReceipt"/>
+  </sbe:message>
+
+  <sbe:message name="ServerStatus" id="19" description="On both connections">
+    <field name="progress" id="1" type="ServerProgress"/>
+  </sbe:message>
+
+  <sbe:message name="Endpoints" id="20" description="After the first message, and when the topology changes">
+    <data name="endpoints" id="1" type="text" description="Lines of node, zone, host and port"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -8,7 +8,7 @@
   returns through new logons, each with a logged time floor.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.sequencer" id="1" version="3" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.sequencer" id="1" version="4" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
   <types>
     <enum name="RunKind" encodingType="uint8">
@@ -106,6 +106,16 @@
     <field name="isClockDoubtful" id="2" type="Flag"/>
     <field name="requiredFrameIntervalNs" id="3" type="int32"/>
   </sbe:message>
+  <sbe:message name="OutcomeQuery" id="13" description="Forwards a gateway's OutcomeRequest">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="sessionId" id="2" type="int64"/>
+    <field name="firstGatewaySequence" id="3" type="int64"/>
+    <field name="endGatewaySequence" id="4" type="int64" description="Exclusive"/>
+  </sbe:message>
+  <sbe:message name="ReceiptReport" id="14" description="Forwards the authentic receipt of a logon">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="receipt" id="2" type="CommitReceipt"/>
+  </sbe:message>
 
   <!-- Replica to source -->
 
@@ -155,5 +165,10 @@
   </sbe:message>
   <sbe:message name="MarketFitUpdate" id="25">
     <data name="fit" id="1" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="OutcomeReply" id="27" description="Answers an OutcomeQuery with a prefix of its range. Outcome blocks follow, to the end of the message">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="sessionId" id="2" type="int64"/>
+    <field name="firstGatewaySequence" id="3" type="int64" description="Above the requested one if retention has deleted outcomes"/>
   </sbe:message>
 </sbe:messageSchema>

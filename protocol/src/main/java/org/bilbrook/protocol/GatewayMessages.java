@@ -29,15 +29,23 @@ public final class GatewayMessages {
     return MessageSchema.GATEWAY.readTemplateId(buffer, offset, length);
   }
 
-  /** Checks that a message has its whole fixed block, and returns the offset of that block. */
+  /**
+   * Checks that a message has a whole fixed block of at least {@code expectedLength} bytes, and
+   * returns the offset of that block.
+   */
   public static int checkBlock(DirectBuffer buffer, int offset, int length, int expectedLength) {
     int blockLength = MessageSchema.readBlockLength(buffer, offset);
-    if (blockLength != expectedLength || length < HEADER_LENGTH + blockLength) {
+    if (blockLength < expectedLength || length < HEADER_LENGTH + blockLength) {
       throw new FormatException(
           "message of length %d has blockLength %d, expected a whole block of %d"
               .formatted(length, blockLength, expectedLength));
     }
     return offset + HEADER_LENGTH;
+  }
+
+  /** Returns the offset after the fixed block of the checked message at {@code offset}. */
+  public static int getBodyOffset(DirectBuffer buffer, int offset) {
+    return offset + HEADER_LENGTH + MessageSchema.readBlockLength(buffer, offset);
   }
 
   /** Returns the offset after the text field at {@code offset}, which must end by {@code limit}. */

@@ -2,6 +2,7 @@ package org.bilbrook.client.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.bilbrook.protocol.GatewayMessages.checkBlock;
+import static org.bilbrook.protocol.GatewayMessages.getBodyOffset;
 
 import java.net.InetSocketAddress;
 import org.agrona.DirectBuffer;
@@ -161,6 +162,7 @@ final class IngressLink implements ConnectionHandler {
             .isReconnect(encodeFlag(isReconnect))
             .epoch(epoch)
             .isPublisher(encodeFlag(settings.isPublisher()))
+            .maxVersion(SCHEMA_VERSION)
             .firm(settings.firm())
             .token(settings.token());
     isLogonSent = true;
@@ -177,6 +179,7 @@ final class IngressLink implements ConnectionHandler {
             .gatewayId(settings.gatewayId())
             .isPublisher(encodeFlag(settings.isPublisher()))
             .isPreferred(encodeFlag(isPreferred))
+            .maxVersion(SCHEMA_VERSION)
             .firm(settings.firm())
             .token(settings.token());
     link.setIdleTimeoutNs(COLD_TIMEOUT_NS);
@@ -215,7 +218,7 @@ final class IngressLink implements ConnectionHandler {
               checkBlock(buffer, offset, length, StatusDecoder.BLOCK_LENGTH),
               receiveTimeNs);
       case OutcomesDecoder.TEMPLATE_ID ->
-          listener.onOutcomes(this, buffer, checkBlock(buffer, offset, length, 0), offset + length);
+          listener.onOutcomes(this, buffer, getBodyOffset(buffer, offset), offset + length);
       case LogonAcceptedDecoder.TEMPLATE_ID -> {
         int blockLength = LogonAcceptedDecoder.BLOCK_LENGTH;
         int blockOffset = checkBlock(buffer, offset, length, blockLength);
@@ -240,6 +243,7 @@ final class IngressLink implements ConnectionHandler {
           readDisconnect(
               buffer,
               checkBlock(buffer, offset, length, DisconnectDecoder.BLOCK_LENGTH),
+              getBodyOffset(buffer, offset),
               offset + length);
       default -> throw new FormatException("unknown templateId " + templateId);
     }
@@ -264,13 +268,13 @@ final class IngressLink implements ConnectionHandler {
     listener.onStatus(this);
   }
 
-  private void readDisconnect(DirectBuffer buffer, int blockOffset, int limit) {
+  private void readDisconnect(DirectBuffer buffer, int blockOffset, int reasonOffset, int limit) {
     var message =
         new DisconnectDecoder()
             .wrap(buffer, blockOffset, DisconnectDecoder.BLOCK_LENGTH, SCHEMA_VERSION);
     DisconnectCode code = DisconnectCode.fromCode(message.code());
     listener.onDisconnect(
-        this, code, code + ": " + GatewayMessages.readText(buffer, message.limit(), limit));
+        this, code, code + ": " + GatewayMessages.readText(buffer, reasonOffset, limit));
   }
 
   private static short encodeFlag(boolean value) {

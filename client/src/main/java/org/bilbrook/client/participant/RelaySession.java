@@ -17,7 +17,6 @@ import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.LocateEncoder;
 import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
-import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
@@ -140,12 +139,7 @@ final class RelaySession implements ConnectionHandler {
                 Security.forClient(context.tlsMaterial(), relay.node()),
                 this);
     Credentials credentials = context.credentials();
-    sendControl(
-        decryptor
-            .codec
-            .startMessage(new LogonEncoder())
-            .firm(credentials.firm())
-            .token(credentials.token()));
+    sendControl(decryptor.codec.encodeLogon(credentials.firm(), credentials.token()));
   }
 
   Endpoint getRelay() {
@@ -237,10 +231,6 @@ final class RelaySession implements ConnectionHandler {
     } else if (!isLoggedOn()) {
       onLogonReply(codec.wrapDecoder(new LogonReplyDecoder()), receiveTimeNs);
     } else if (templateId == LocateReplyDecoder.TEMPLATE_ID && streamBatchNumber == 0) {
-      if (length < FeedCodec.HEADER_LENGTH + LocateReplyDecoder.BLOCK_LENGTH) {
-        rejectOldRelay("LocateReply lacks sequence");
-        return;
-      }
       var reply = codec.wrapDecoder(new LocateReplyDecoder());
       if (history.getNextBatchNumber() == FeedHistory.NOT_LOCATED) {
         context.observer().onLocated(reply.sequence());
@@ -292,11 +282,6 @@ final class RelaySession implements ConnectionHandler {
       history.encodeSubscription(message);
       sendControl(message);
     }
-  }
-
-  private void rejectOldRelay(String defect) {
-    onReject(
-        Status.UNSUPPORTED_VERSION, "the relay's " + defect + "; upgrade the cluster to 0.3.0");
   }
 
   private void onReject(Status status, String reason) {
@@ -450,11 +435,7 @@ final class RelaySession implements ConnectionHandler {
       }
       DirectBuffer message = decryptor.seal.unsealMessage(secret, buffer, offset, length);
       boolean isKey = codec.readHeader(message, 0, message.capacity()) == KeyDecoder.TEMPLATE_ID;
-      int blockLength = isKey ? KeyDecoder.BLOCK_LENGTH : HeartbeatDecoder.BLOCK_LENGTH;
-      if (message.capacity() < FeedCodec.HEADER_LENGTH + blockLength) {
-        String defect = isKey ? "Key lacks maxLeadNs" : "Heartbeat lacks nextBatchNumber";
-        rejectOldRelay(defect);
-      } else if (isKey) {
+      if (isKey) {
         onKey(codec.wrapDecoder(decryptor.keyDecoder), true, receiveTimeNs);
       } else {
         onHeartbeat(codec.wrapDecoder(decryptor.heartbeatDecoder), receiveTimeNs);

@@ -10,10 +10,11 @@ import org.agrona.MutableDirectBuffer;
  * the service sent {@code echoNs}, and before the service received the probe. Mutable and reused.
  *
  * <p>The encoding is embedded in versioned messages: five little-endian 64-bit integers (reading,
- * monotonic reading, echo, held time, reported bound) and the 32-bit step count.
+ * monotonic reading, echo, held time, reported bound), the 32-bit step count, and the 64-bit raw
+ * monotonic time.
  */
 public final class Probe {
-  public static final int ENCODED_LENGTH = 44;
+  public static final int ENCODED_LENGTH = 52;
 
   /** Value of {@code echoNs} before the sender has received a service timestamp. */
   public static final long NO_ECHO = Long.MIN_VALUE;
@@ -21,14 +22,18 @@ public final class Probe {
   /** Value of {@code reportedBoundNs} for a clock that reports no error bound. */
   public static final long NO_BOUND = -1;
 
+  /** Value of {@code rawMonotonicNs} for a sender that cannot read an unslewed clock. */
+  public static final long NO_RAW_TIME = Long.MIN_VALUE;
+
   private long readingNs;
   private long monotonicNs;
   private long echoNs = NO_ECHO;
   private long heldNs;
   private long reportedBoundNs = NO_BOUND;
   private int stepCount;
+  private long rawMonotonicNs = NO_RAW_TIME;
 
-  /** Replaces every field and returns this probe. The getters describe the parameters. */
+  /** Sets a probe without raw time and returns it. The getters describe the parameters. */
   public Probe set(
       long readingNs,
       long monotonicNs,
@@ -42,6 +47,11 @@ public final class Probe {
     this.heldNs = heldNs;
     this.reportedBoundNs = reportedBoundNs;
     this.stepCount = stepCount;
+    return setRawMonotonicNs(NO_RAW_TIME);
+  }
+
+  public Probe setRawMonotonicNs(long rawMonotonicNs) {
+    this.rawMonotonicNs = rawMonotonicNs;
     return this;
   }
 
@@ -53,17 +63,19 @@ public final class Probe {
     buffer.putLong(offset + 24, heldNs, LITTLE_ENDIAN);
     buffer.putLong(offset + 32, reportedBoundNs, LITTLE_ENDIAN);
     buffer.putInt(offset + 40, stepCount, LITTLE_ENDIAN);
+    buffer.putLong(offset + 44, rawMonotonicNs, LITTLE_ENDIAN);
   }
 
   /** Reads {@link #ENCODED_LENGTH} bytes at {@code offset} and returns this probe. */
   public Probe decode(DirectBuffer buffer, int offset) {
     return set(
-        buffer.getLong(offset, LITTLE_ENDIAN),
-        buffer.getLong(offset + 8, LITTLE_ENDIAN),
-        buffer.getLong(offset + 16, LITTLE_ENDIAN),
-        buffer.getLong(offset + 24, LITTLE_ENDIAN),
-        buffer.getLong(offset + 32, LITTLE_ENDIAN),
-        buffer.getInt(offset + 40, LITTLE_ENDIAN));
+            buffer.getLong(offset, LITTLE_ENDIAN),
+            buffer.getLong(offset + 8, LITTLE_ENDIAN),
+            buffer.getLong(offset + 16, LITTLE_ENDIAN),
+            buffer.getLong(offset + 24, LITTLE_ENDIAN),
+            buffer.getLong(offset + 32, LITTLE_ENDIAN),
+            buffer.getInt(offset + 40, LITTLE_ENDIAN))
+        .setRawMonotonicNs(buffer.getLong(offset + 44, LITTLE_ENDIAN));
   }
 
   /** Returns the reading of the clock that stamps orders, in epoch nanoseconds. */
@@ -74,6 +86,11 @@ public final class Probe {
   /** Returns the sender's monotonic time at the reading. Its origin is arbitrary. */
   public long getMonotonicNs() {
     return monotonicNs;
+  }
+
+  /** Returns the sender's unslewed monotonic time at the reading, or {@link #NO_RAW_TIME}. */
+  public long getRawMonotonicNs() {
+    return rawMonotonicNs;
   }
 
   /** Returns the last service timestamp that the sender received, or {@link #NO_ECHO}. */

@@ -10,6 +10,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.feed.MessageHeaderEncoder;
 
@@ -113,6 +114,13 @@ public final class FeedCodec {
         .version(encoder.sbeSchemaVersion());
     encoder.wrap(sendBuffer, HEADER_LENGTH);
     return encoder;
+  }
+
+  /** Encodes a logon without options into the send buffer. */
+  public LogonEncoder encodeLogon(String firm, String token) {
+    LogonEncoder logon = startMessage(new LogonEncoder()).maxVersion(LogonEncoder.SCHEMA_VERSION);
+    logon.options().clear();
+    return logon.firm(firm).token(token);
   }
 
   /** Returns the buffer into which the next outbound message is encoded, at offset 0. */

@@ -48,8 +48,8 @@ final class Frame {
     isWatermark = decoder.isWatermark() != 0;
     orderCount = decoder.orderCount();
     probe.decode(message, blockOffset + FrameDecoder.probeEncodingOffset());
-    recordsOffset = offset + GatewayMessages.FRAME_HEADER_LENGTH;
-    recordsLength = length - GatewayMessages.FRAME_HEADER_LENGTH;
+    recordsOffset = GatewayMessages.getBodyOffset(message, offset);
+    recordsLength = offset + length - recordsOffset;
     scanRecords();
   }
 

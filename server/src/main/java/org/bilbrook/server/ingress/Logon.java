@@ -27,6 +27,7 @@ record Logon(
     int blockOffset = GatewayMessages.checkBlock(buffer, offset, length, blockLength);
     var message =
         new LogonDecoder().wrap(buffer, blockOffset, blockLength, LogonDecoder.SCHEMA_VERSION);
+    int firmOffset = GatewayMessages.getBodyOffset(buffer, offset);
     int limit = offset + length;
     return new Logon(
         message.gatewayId(),
@@ -35,8 +36,8 @@ record Logon(
         message.isReconnect() != 0,
         message.isPublisher() != 0,
         message.epoch(),
-        readFirmName(buffer, message.limit(), limit),
-        readToken(buffer, message.limit(), limit));
+        readFirmName(buffer, firmOffset, limit),
+        readToken(buffer, firmOffset, limit));
   }
 
   /** Replaces unprintable characters, because the name is logged before it is authenticated. */

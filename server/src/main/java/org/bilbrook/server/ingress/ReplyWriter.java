@@ -167,6 +167,7 @@ final class ReplyWriter {
         .nextGatewaySequence(session.nextGatewaySequence)
         .datagramNumber(session.datagrams == null ? 0 : session.datagrams.lastNumber)
         .lostDatagramCount(session.datagrams == null ? 0 : session.datagrams.lostCount)
+        .gatewaySequenceLimit(Long.MAX_VALUE)
         .marketTimeNs(marketClock.getTimeNs());
   }
 }

@@ -16,12 +16,13 @@ record StandbyRequest(
     int blockOffset = GatewayMessages.checkBlock(buffer, offset, length, blockLength);
     var message =
         new StandbyDecoder().wrap(buffer, blockOffset, blockLength, StandbyDecoder.SCHEMA_VERSION);
+    int firmOffset = GatewayMessages.getBodyOffset(buffer, offset);
     return new StandbyRequest(
         message.gatewayId(),
         message.isPublisher() != 0,
         message.isPreferred() != 0,
-        Logon.readFirmName(buffer, message.limit(), offset + length),
-        Logon.readToken(buffer, message.limit(), offset + length));
+        Logon.readFirmName(buffer, firmOffset, offset + length),
+        Logon.readToken(buffer, firmOffset, offset + length));
   }
 
   /** Omits the token, so that a request can be logged. */

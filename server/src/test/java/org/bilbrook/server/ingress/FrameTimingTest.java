@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 class FrameTimingTest {
   private static final int BASE_TIME_OFFSET = 24;
   private static final int ECHO_OFFSET = 48;
-  private static final int IS_WATERMARK_OFFSET = 78;
-  private static final int SECOND_EMPTY_ORDER_OFFSET = 86;
+  private static final int IS_WATERMARK_OFFSET = 86;
+  private static final int SECOND_EMPTY_ORDER_OFFSET = 94;
 
   private final OrderEntryFixture fixture = new OrderEntryFixture(1);
   private RawGateway gateway;

@@ -35,8 +35,8 @@ class MalformedInputTest {
   @Test
   void namesTheDefectOfLogon() {
     assertLogonError(RawGateway.createLogon(0, 1).limit(5), "below the header length");
-    assertLogonError(RawGateway.createLogon(0, 1).limit(20), "expected a whole block of 28");
-    assertLogonError(RawGateway.createLogon(0, 1).limit(45), "text field extends beyond");
+    assertLogonError(RawGateway.createLogon(0, 1).limit(20), "expected a whole block of 79");
+    assertLogonError(RawGateway.createLogon(0, 1).limit(96), "text field extends beyond");
     assertLogonError(RawGateway.createLogon(0, 1).putShort(4, (short) 7), "schemaId is 7");
     assertLogonError(RawGateway.createLogon(0, 1).putShort(6, (short) 9), "format version 9");
     assertLogonError(RawGateway.createLogon(0, 1).putShort(2, (short) 2), "not Logon");
@@ -45,8 +45,8 @@ class MalformedInputTest {
   @Test
   void namesTheDefectOfFrame() {
     assertFrameError(it -> it.createFrame(1025), "payloadLength is 1025");
-    assertFrameError(it -> it.createFrame(10).limit(90), "1 orders take 16 bytes");
-    assertFrameError(it -> it.createFrame(10).putShort(76, (short) 2), "ends before order 1 of 2");
+    assertFrameError(it -> it.createFrame(10).limit(98), "1 orders take 16 bytes");
+    assertFrameError(it -> it.createFrame(10).putShort(84, (short) 2), "ends before order 1 of 2");
     assertFrameError(it -> it.createFrame(10).putLong(8, 5), "is 5, expected 1");
     assertFrameError(it -> it.createFrame(10).putLong(16, 1), "1 has no outcome yet");
     assertFrameError(_ -> RawGateway.createLogon(0, 1), "expected a Frame");
@@ -54,8 +54,8 @@ class MalformedInputTest {
 
   @Test
   void namesTheDefectOfStandby() {
-    assertLogonError(RawGateway.createStandby(0).limit(10), "expected a whole block of 4");
-    assertLogonError(RawGateway.createStandby(0).limit(20), "text field extends beyond");
+    assertLogonError(RawGateway.createStandby(0).limit(10), "expected a whole block of 6");
+    assertLogonError(RawGateway.createStandby(0).limit(22), "text field extends beyond");
   }
 
   @Test
@@ -70,7 +70,7 @@ class MalformedInputTest {
     int[] payloadLengths = new int[33];
     Arrays.fill(payloadLengths, 1024);
     gateway.sendMessage(gateway.createFrame(payloadLengths));
-    assertDisconnected(gateway, PROTOCOL_ERROR, "34070 exceeds the maximum message length 32768");
+    assertDisconnected(gateway, PROTOCOL_ERROR, "34078 exceeds the maximum message length 32768");
     assertEquals(0, fixture.leader.readFeed().size());
   }
 

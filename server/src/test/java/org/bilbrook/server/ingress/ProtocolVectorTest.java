@@ -75,6 +75,32 @@ class ProtocolVectorTest {
     assertEquals(RefusalReason.WINDOW_CLOSED, block.getRefusalReason());
   }
 
+  @Test
+  void ignoresFieldsOfLongerBlocks() throws IOException {
+    UnsafeBuffer logon = extendBlock(readVector("Logon"));
+    UnsafeBuffer standby = extendBlock(readVector("Standby"));
+    UnsafeBuffer message = extendBlock(readVector("Frame"));
+    var frame = new Frame();
+
+    frame.decode(message, 0, message.capacity());
+
+    assertEquals(1005, frame.baseStampNs + frame.minTimeOffsetNs);
+    assertEquals("t0", Logon.decode(logon, 0, logon.capacity()).token());
+    assertEquals("t0", StandbyRequest.decode(standby, 0, standby.capacity()).token());
+  }
+
+  /** Returns {@code message} with a further field at the end of its fixed block. */
+  private static UnsafeBuffer extendBlock(UnsafeBuffer message) {
+    int bodyOffset = GatewayMessages.getBodyOffset(message, 0);
+    var extended = new UnsafeBuffer(new byte[message.capacity() + Long.BYTES]);
+    extended.putBytes(0, message, 0, bodyOffset);
+    extended.putShort(0, (short) (message.getShort(0) + Long.BYTES));
+    extended.putLong(bodyOffset, -1);
+    extended.putBytes(
+        bodyOffset + Long.BYTES, message, bodyOffset, message.capacity() - bodyOffset);
+    return extended;
+  }
+
   /** Returns the message after checking its length prefix. */
   private static UnsafeBuffer readVector(String name) throws IOException {
     String page = Files.readString(Path.of("../docs/reference/gateway-protocol.md"));

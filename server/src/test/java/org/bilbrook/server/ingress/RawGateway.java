@@ -18,6 +18,8 @@ import org.bilbrook.transport.SimulatedNetwork;
  * schema.
  */
 final class RawGateway implements ConnectionHandler {
+  private static final short VERSION = 3;
+
   final SimulatedNetwork network;
   final Connection connection;
   long nextGatewaySequence;
@@ -42,15 +44,21 @@ final class RawGateway implements ConnectionHandler {
   }
 
   static ByteBuffer createLogon(int gatewayId, long instanceId) {
-    ByteBuffer message = startMessage(28, 1).putLong(instanceId).putLong(1);
+    ByteBuffer message = startMessage(79, 1).putLong(instanceId).putLong(1);
     message.putShort((short) gatewayId).put((byte) 0).put((byte) 0).putLong(0);
+    message.putShort(VERSION).put(new byte[40]).putLong(0).put((byte) 0);
     return appendCredentials(message, gatewayId);
   }
 
   /** Returns a request at the gateway's preferred worker. */
   static ByteBuffer createStandby(int gatewayId) {
     return appendCredentials(
-        startMessage(4, 3).putShort((short) gatewayId).put((byte) 0).put((byte) 1), gatewayId);
+        startMessage(6, 3)
+            .putShort((short) gatewayId)
+            .put((byte) 0)
+            .put((byte) 1)
+            .putShort(VERSION),
+        gatewayId);
   }
 
   private static ByteBuffer appendCredentials(ByteBuffer message, int gatewayId) {
@@ -64,9 +72,10 @@ final class RawGateway implements ConnectionHandler {
   ByteBuffer createFrame(int... payloadLengths) {
     long readingNs = fixture.marketClock.getTimeNs() + clockErrorNs;
     long monotonicNs = fixture.simulation.getTimeNs();
-    ByteBuffer message = startMessage(72, 2).putLong(nextGatewaySequence).putLong(0);
+    ByteBuffer message = startMessage(80, 2).putLong(nextGatewaySequence).putLong(0);
     message.putLong(readingNs).putLong(readingNs).putLong(monotonicNs).putLong(echoNs);
     message.putLong(monotonicNs - echoReceiveTimeNs).putLong(reportedBoundNs).putInt(0);
+    message.putLong(Long.MIN_VALUE);
     message.putShort((short) payloadLengths.length).putShort((short) 1);
     for (int payloadLength : payloadLengths) {
       message.putInt(0).putShort((short) payloadLength).put(new byte[payloadLength]);
@@ -126,6 +135,6 @@ final class RawGateway implements ConnectionHandler {
   private static ByteBuffer startMessage(int blockLength, int templateId) {
     ByteBuffer message = ByteBuffer.allocate(40_000).order(ByteOrder.LITTLE_ENDIAN);
     message.putShort((short) blockLength).putShort((short) templateId);
-    return message.putShort((short) 2).putShort((short) 2);
+    return message.putShort((short) 2).putShort(VERSION);
   }
 }

@@ -22,7 +22,6 @@ import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.LocateEncoder;
 import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
-import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.ProgressEncoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
@@ -57,11 +56,7 @@ final class RawParticipant {
 
     Link logOn() {
       codec.sendMessage(
-          connection::send,
-          codec
-              .startMessage(new LogonEncoder())
-              .firm(credentials.firm())
-              .token(credentials.token()));
+          connection::send, codec.encodeLogon(credentials.firm(), credentials.token()));
       return this;
     }
 

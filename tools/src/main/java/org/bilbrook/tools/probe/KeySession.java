@@ -13,7 +13,6 @@ import org.bilbrook.protocol.sbe.feed.AttachEncoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.LocateEncoder;
 import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
-import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.ProgressEncoder;
 import org.bilbrook.protocol.sbe.feed.SealedDecoder;
@@ -53,9 +52,7 @@ final class KeySession implements ConnectionHandler {
     this.firstBatchNumber = firstBatchNumber;
     this.keyListener = keyListener;
     control = network.connect(relay.toSocketAddress(), security, this);
-    codec.sendMessage(
-        control::send,
-        codec.startMessage(new LogonEncoder()).firm(firm.firm()).token(firm.token()));
+    codec.sendMessage(control::send, codec.encodeLogon(firm.firm(), firm.token()));
   }
 
   boolean isLoggedOn() {
