@@ -25,6 +25,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <output.directory>target</output.directory>
     <aeron.version>1.49.3</aeron.version>
     <jackson.version>2.23.0</jackson.version>
     <prometheus.version>1.10.0</prometheus.version>
@@ -114,6 +115,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.directory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -213,6 +215,9 @@
                 </path>
               </annotationProcessorPaths>
               <compilerArgs combine.children="append">
+                <!-- These two halve the CPU time; see journal/parallel-tests.md. -->
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+                <arg>-J-XX:+UseSerialGC</arg>
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
@@ -247,6 +252,47 @@
                 </configuration>
               </execution>
             </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- For bin/test-part: tests an existing build without changing it, so that several Maven processes can share it. -->
+    <profile>
+      <id>test-part</id>
+      <activation>
+        <property>
+          <name>test.part</name>
+        </property>
+      </activation>
+      <properties>
+        <exec.skip>true</exec.skip>
+        <maven.main.skip>true</maven.main.skip>
+        <mdep.skip>true</mdep.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <reportsDirectory>${project.basedir}/../.tools/test-results/${test.part}</reportsDirectory>
+              <tempDir>surefire-${test.part}</tempDir>
+              <systemPropertyVariables>
+                <!-- Disabled, because concurrent JVMs would overwrite one file. -->
+                <jqwik.database combine.self="override"/>
+              </systemPropertyVariables>
+            </configuration>
           </plugin>
         </plugins>
       </build>
