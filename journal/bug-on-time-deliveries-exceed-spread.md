@@ -19,16 +19,19 @@ longest step makes every hop and clock bound 400 µs, can prove only 2.07 ms, so
 **Tests.** `SustainedReleaseTest.marksDeliveryThatIsBeyondSpreadTargetFromFirst` (2.285 ms before) and `python/tests/test_late_mark.py`.
 `SimulatedTree.assertPromisesHold` now allows one spread target instead of two.
 
-## The start of a fast slew (open on Java 17 to 21)
+## The start of a fast slew
 
 When a time daemon starts to slow the monotonic clock by 1/12, the Java client underestimated the time since its last probe. Of 200
 deliveries that were 3 ms late, it marked 21 on time.
 
-**Fix.** On Java 22 or later on 64-bit Linux, the client bounds market time on `CLOCK_MONOTONIC_RAW`, as the nodes and the Python client do. Punctual
+**Fix.** The client bounds market time on `CLOCK_MONOTONIC_RAW`, as the nodes and the Python client do. Punctual
 deliveries also stay on time during a slew. It costs two clock readings for each batch, and a warning of the JVM unless native access is enabled.
 
-**No fix without that clock.** A key that is 3 ms late on a clock that has lost 3 ms has the same timestamps as a punctual key on a good
-clock, until the next probe is answered. Allowing for a slew at all times adds up to 12.5 ms between probes, which marks nearly every batch late.
-Keeping that below 250 µs would take 500 probes a second from each participant. Java 17 reads only slewed clocks; see client-clock-bounds.md.
+Java 17 to 21 read that clock through JNA; see client-clock-bounds.md. `NioNetwork` also took any injected clock for a raw one,
+even `System::nanoTime`, and no longer does.
 
-**Test.** `SlewedClockTest`, whose case without the raw clock is expected to fail.
+**Without that clock, the mark errs towards late.** A key that is 3 ms late on a clock that has lost 3 ms has the same timestamps as a
+punctual key on a good clock, until the next probe is answered. So both clients then allow for a slew at all times. That adds up to
+12.5 ms between probes, and marks most batches late. Keeping it below 250 µs would take 500 probes a second from each participant.
+
+**Tests.** `SlewedClockTest`, with and without the raw clock. `bin/test-client-build` reads the clock on every installed JDK.

@@ -15,6 +15,7 @@ from bilbrook.batch import Ciphertext
 from bilbrook.credentials import Credentials, Endpoint
 from bilbrook.wire import (
     CONNECTION_ERRORS,
+    HAS_RAW_CLOCK,
     PROBE_FORMAT,
     Connection,
     Message,
@@ -23,6 +24,7 @@ from bilbrook.wire import (
     decode_message,
     encode_message,
     encode_text,
+    read_raw_clock_ns,
 )
 
 SCHEMA_ID = 3
@@ -44,6 +46,7 @@ _MAX_QUEUED_COUNT = 64
 _MAX_STALLED_HEARTBEAT_COUNT = 20
 _CLOCK_SAMPLE_COUNT = 8
 _DRIFT_DIVISOR = 2000  # 500 ppm
+_SLEW_DIVISOR = 8  # Covers a time daemon's slew of up to 10%.
 
 
 class BeyondEndError(ServiceError):
@@ -216,7 +219,7 @@ class RelaySession:
             # The lower bound trails market time by the path delay, which the relay has measured.
             lead_ns = min(key.path_compensation_ns, key.max_lead_ns - key.clock_bound_ns)
             hold_end_ns = key.release_time_ns - lead_ns
-            earliest_time_ns = self._compute_earliest_market_time_ns(_read_unslewed_clock_ns())
+            earliest_time_ns = self._compute_earliest_market_time_ns(read_raw_clock_ns())
             await asyncio.sleep((hold_end_ns - earliest_time_ns) / 1e9)
         return key, plaintext
 
@@ -255,7 +258,7 @@ class RelaySession:
         return _compute_lower_bound_ns(*self._relay_time_ns, now_ns)
 
     def _compute_latest_market_time_ns(self) -> int:
-        now_ns = _read_unslewed_clock_ns()
+        now_ns = read_raw_clock_ns()
         return min(_compute_upper_bound_ns(*probe, now_ns) for probe in self._probe_arrivals_ns)
 
     def _discard_refuted_probes(self, now_ns: int) -> None:
@@ -288,7 +291,7 @@ class RelaySession:
 
     def _record_relay_time(self, send_time_ns: int) -> None:
         """Runs at the arrival. A bound that a hold has delayed would prolong the next hold."""
-        now_ns = _read_unslewed_clock_ns()
+        now_ns = read_raw_clock_ns()
         if send_time_ns and (
             not self._relay_time_ns[0]
             or send_time_ns > self._compute_earliest_market_time_ns(now_ns)
@@ -341,7 +344,7 @@ class RelaySession:
             monotonic_ns, unslewed_ns = self._probe_times_ns.popleft()
             if monotonic_ns == probe_monotonic_ns:
                 self._probe_arrivals_ns.append((unslewed_ns, probe_receive_time_ns))
-                self._discard_refuted_probes(_read_unslewed_clock_ns())
+                self._discard_refuted_probes(read_raw_clock_ns())
 
     def _process_heartbeat(self, message: Message) -> None:
         flags, next_batch_number = message.unpack_fields(_HEARTBEAT_FORMAT)
@@ -362,7 +365,7 @@ class RelaySession:
 
     async def _send_progress(self) -> None:
         while True:
-            unslewed_ns = _read_unslewed_clock_ns()
+            unslewed_ns = read_raw_clock_ns()
             probe = self._prober.sample_probe()
             self._probe_times_ns.append((probe[1], unslewed_ns))
             block = struct.pack(f"<qq{PROBE_FORMAT}", self._next_batch_number, 0, *probe)
@@ -372,19 +375,16 @@ class RelaySession:
 
 def _compute_lower_bound_ns(send_ns: int, arrival_ns: int, now_ns: int) -> int:
     """Bounds market time at `now_ns` by a message that was sent at the market time `send_ns`."""
-    return send_ns + now_ns - arrival_ns - (now_ns - arrival_ns) // _DRIFT_DIVISOR
+    return send_ns + now_ns - arrival_ns - _compute_max_drift_ns(now_ns - arrival_ns)
 
 
 def _compute_upper_bound_ns(send_ns: int, arrival_ns: int, now_ns: int) -> int:
     """Bounds market time at `now_ns` by a probe that arrived at the market time `arrival_ns`."""
-    return arrival_ns + now_ns - send_ns + (now_ns - send_ns) // _DRIFT_DIVISOR
+    return arrival_ns + now_ns - send_ns + _compute_max_drift_ns(now_ns - send_ns)
 
 
-def _read_unslewed_clock_ns() -> int:
-    """A time daemon may slew CLOCK_MONOTONIC by 8%, which would void the late mark's bound."""
-    if hasattr(time, "CLOCK_MONOTONIC_RAW"):
-        return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
-    return time.monotonic_ns()
+def _compute_max_drift_ns(elapsed_ns: int) -> int:
+    return elapsed_ns // (_DRIFT_DIVISOR if HAS_RAW_CLOCK else _SLEW_DIVISOR)
 
 
 def _encode_feed_message(template_id: int, block: bytes, data: bytes = b"") -> bytes:

@@ -5,6 +5,7 @@ import contextlib
 import math
 import ssl
 import struct
+import sys
 import time
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
@@ -17,6 +18,7 @@ NO_RAW_TIME = -(2**63)
 UNOBSERVED_BOUND_NS = 3600 * 10**9
 PROBE_FORMAT = "qqqqqiq"
 CONNECT_TIMEOUT_S = 5.0
+HAS_RAW_CLOCK = hasattr(time, "CLOCK_MONOTONIC_RAW") or sys.platform == "win32"
 
 # The failures after which a client tries another endpoint.
 CONNECTION_ERRORS = (OSError, EOFError)
@@ -86,6 +88,13 @@ def decode_message(schema_id: int, message: bytes, max_version: int = SCHEMA_VER
     data_offset = _HEADER.size + block_length
     block = message[_HEADER.size : data_offset]
     return Message(template_id, block, message[data_offset:], time.monotonic_ns())
+
+
+def read_raw_clock_ns() -> int:
+    """Reads a clock that no time daemon slews if HAS_RAW_CLOCK, and else the monotonic clock."""
+    if hasattr(time, "CLOCK_MONOTONIC_RAW"):
+        return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    return time.perf_counter_ns() if HAS_RAW_CLOCK else time.monotonic_ns()
 
 
 class Probe(NamedTuple):

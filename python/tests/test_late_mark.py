@@ -14,7 +14,7 @@ from bilbrook.wire import Message
 def test_adds_max_lead_to_lag(
     monkeypatch: pytest.MonkeyPatch, max_lead_ns: int, is_late: bool
 ) -> None:
-    monkeypatch.setattr(relay_session, "_read_unslewed_clock_ns", lambda: 0)
+    monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: 0)
     key = replace(read_key_vector(), flags=0, max_lead_ns=max_lead_ns)
     session = relay_session.RelaySession(contextlib.ExitStack())
     session._spread_target_ns = 2000
@@ -29,7 +29,7 @@ def test_rejects_key_without_max_lead() -> None:
 
 
 def test_discards_bound_from_before_forward_step(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(relay_session, "_read_unslewed_clock_ns", lambda: 0)
+    monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: 0)
     key = replace(read_key_vector(), flags=0, max_lead_ns=0)
     session = relay_session.RelaySession(contextlib.ExitStack())
     session._spread_target_ns = 2000
@@ -42,3 +42,18 @@ def test_discards_bound_from_before_forward_step(monkeypatch: pytest.MonkeyPatch
 
     session._probe_arrivals_ns.append((0, key.release_time_ns + 2000))
     assert not session.is_late(key)
+
+
+@pytest.mark.parametrize("has_raw_clock", [True, False])
+def test_allows_for_slew_without_raw_clock(
+    monkeypatch: pytest.MonkeyPatch, has_raw_clock: bool
+) -> None:
+    """A clock that is slowed by 1/12 advances by 33 ms in 36 ms."""
+    monkeypatch.setattr(relay_session, "HAS_RAW_CLOCK", has_raw_clock)
+    monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: 33_000_000)
+    key = replace(read_key_vector(), flags=0, max_lead_ns=0)
+    session = relay_session.RelaySession(contextlib.ExitStack())
+    session._spread_target_ns = 2_000_000
+    session._probe_arrivals_ns.append((0, key.release_time_ns - 33_000_000))
+
+    assert session.is_late(key) != has_raw_clock

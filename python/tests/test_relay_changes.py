@@ -130,9 +130,7 @@ def read_batch_during(
 
 
 def test_holds_batch_until_release_time(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(
-        relay_session, "_read_unslewed_clock_ns", lambda: int(time.monotonic() * 1e9)
-    )
+    monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: int(time.monotonic() * 1e9))
 
     async def script(preferred: ScriptedRelay, _backup: ScriptedRelay) -> None:
         # The path delay is 4 ms, and market time is 104 ms when the key arrives.
@@ -215,9 +213,7 @@ def test_leaves_relay_whose_heartbeats_pass_while_batch_is_withheld() -> None:
 
 def test_does_not_fall_behind_by_holding_batches(monkeypatch: pytest.MonkeyPatch) -> None:
     """Keys arrive 3 ms before their release time, and a batch is released every 2 ms."""
-    monkeypatch.setattr(
-        relay_session, "_read_unslewed_clock_ns", lambda: int(time.monotonic() * 1e9)
-    )
+    monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: int(time.monotonic() * 1e9))
     relay = ScriptedRelay()
     batch_count = 4000
 

@@ -2,6 +2,7 @@ package org.bilbrook.transport;
 
 import java.net.InetSocketAddress;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** The base of a decorator: it forwards every call to another network, which it owns. */
 public abstract class ForwardingNetwork implements Network {
@@ -48,7 +49,7 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
-  public NanoClock getUnslewedClock() {
+  public @Nullable NanoClock getUnslewedClock() {
     return network.getUnslewedClock();
   }
 

@@ -2,6 +2,7 @@ package org.bilbrook.transport;
 
 import java.net.InetSocketAddress;
 import org.agrona.concurrent.NanoClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Non-blocking, message-framed connections that belong to one thread.
@@ -43,8 +44,11 @@ public interface Network extends AutoCloseable {
   /** Returns the monotonic clock from which {@code receiveTimeNs} is read. */
   NanoClock getClock();
 
-  /** Returns a monotonic clock that no time daemon slews, or else {@link #getClock}. */
-  default NanoClock getUnslewedClock() {
+  /**
+   * Returns a monotonic clock that no time daemon slews, or null if the host has none. The default
+   * suits a simulated host without such a daemon.
+   */
+  default @Nullable NanoClock getUnslewedClock() {
     return getClock();
   }
 

@@ -32,6 +32,7 @@ public final class NioNetwork implements Network {
   private static final long NANOS_PER_MILLI = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final NanoClock clock;
+  private final @Nullable NanoClock unslewedClock = RawMonotonicClock.findUnslewedClock();
   private final NetworkExecutors executors;
   private final Selector selector;
   private final IoBuffers buffers = new IoBuffers();
@@ -179,8 +180,8 @@ public final class NioNetwork implements Network {
   }
 
   @Override
-  public NanoClock getUnslewedClock() {
-    return clock instanceof SystemNanoClock ? RawMonotonicClock.create() : clock;
+  public @Nullable NanoClock getUnslewedClock() {
+    return unslewedClock;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.bilbrook.transport;
 
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.concurrent.TimeUnit;
@@ -25,10 +24,9 @@ class RawMonotonicClockTest {
   }
 
   @Test
-  void doesNotReplaceInjectedClock() {
-    NanoClock clock = () -> 0;
-    try (var network = new NioNetwork(clock)) {
-      assertSame(clock, network.getUnslewedClock());
+  void doesNotTakeInjectedClockForRawClock() {
+    try (var network = new NioNetwork(System::nanoTime)) {
+      assertInstanceOf(RawMonotonicClock.class, network.getUnslewedClock());
     }
   }
 }

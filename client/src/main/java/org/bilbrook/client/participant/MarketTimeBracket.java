@@ -5,9 +5,9 @@ package org.bilbrook.client.participant;
  * precedes its receipt, and a probe's departure precedes its arrival. No stall or queue can make a
  * bound wrong, which is what the late mark needs; it only widens until a faster exchange.
  *
- * <p>Unless it is the raw clock, a time daemon can slew it by up to 10%. An upper bound that always
- * allowed for it would be milliseconds wide between two probes, so it does so only once a slew has
- * shown itself.
+ * <p>A time daemon can slew any clock but the raw one by up to 10%, so its bounds always allow for
+ * that, and are milliseconds wide between two probes. The raw clock's bounds do so only after a
+ * timestamp has contradicted them, as when market time is corrected.
  */
 final class MarketTimeBracket {
   /** Each bound widens by elapsed time over 2^11, which allows for 488 ppm of relative drift. */
@@ -21,8 +21,13 @@ final class MarketTimeBracket {
 
   private final OffsetInterval driftInterval = new OffsetInterval(DRIFT_SHIFT);
   private final OffsetInterval slewInterval = new OffsetInterval(SLEW_SHIFT);
+  private final boolean isClockRaw;
   private boolean isSlewing;
   private long slewEndNs;
+
+  MarketTimeBracket(boolean isClockRaw) {
+    this.isClockRaw = isClockRaw;
+  }
 
   /** Records a relay timestamp that was received at {@code receiveTimeNs}. */
   void addRelayTime(long marketTimeNs, long receiveTimeNs) {
@@ -67,7 +72,7 @@ final class MarketTimeBracket {
   }
 
   private OffsetInterval getInterval() {
-    return isSlewing ? slewInterval : driftInterval;
+    return isClockRaw && !isSlewing ? driftInterval : slewInterval;
   }
 
   private void detectSlew() {

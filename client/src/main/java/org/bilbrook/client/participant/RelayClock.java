@@ -27,7 +27,7 @@ final class RelayClock {
 
   private final FeedCodec codec = new FeedCodec();
   private final ProgressEncoder progressEncoder = new ProgressEncoder();
-  private final MarketTimeBracket marketTime = new MarketTimeBracket();
+  private final MarketTimeBracket marketTime;
   private final ProbeSampler probeSampler;
 
   /** The clock of {@link #marketTime}, or null if that is the monotonic clock. */
@@ -44,8 +44,9 @@ final class RelayClock {
   /** The minimum width of {@link #marketTime}, which a backlog does not increase. */
   private long minRoundTripNs = Long.MAX_VALUE;
 
-  RelayClock(ClockSource clockSource, NanoClock clock, NanoClock unslewedClock) {
-    this.unslewedClock = unslewedClock.equals(clock) ? null : unslewedClock;
+  RelayClock(ClockSource clockSource, NanoClock clock, @Nullable NanoClock unslewedClock) {
+    this.unslewedClock = clock.equals(unslewedClock) ? null : unslewedClock;
+    marketTime = new MarketTimeBracket(/* isClockRaw= */ unslewedClock != null);
     probeSampler = new ProbeSampler(clockSource, clock);
     nextProgressTimeNs = clock.nanoTime();
   }

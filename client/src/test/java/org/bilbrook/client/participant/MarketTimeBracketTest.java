@@ -20,7 +20,7 @@ class MarketTimeBracketTest {
   @Property(tries = 200, seed = "1")
   void containsMarketTimeUnderDriftAndStalls(
       @ForAll long seed, @ForAll @IntRange(min = -400, max = 400) int driftPpm) {
-    var bracket = new MarketTimeBracket();
+    var bracket = new MarketTimeBracket(/* isClockRaw= */ true);
     var random = new Random(seed);
     long originNs = random.nextLong() / 4;
     long trueTimeNs = 0;
@@ -44,7 +44,7 @@ class MarketTimeBracketTest {
   @ParameterizedTest
   @ValueSource(ints = {-83_333, -5_000, 5_000, 83_333})
   void containsMarketTimeDuringSlewAndNarrowsAfterIt(int slewPpm) {
-    var bracket = new MarketTimeBracket();
+    var bracket = new MarketTimeBracket(/* isClockRaw= */ true);
     LongUnaryOperator clock =
         timeNs ->
             timeNs + Math.min(Math.max(0, timeNs - SECOND_NS), 2 * SECOND_NS) * slewPpm / 1_000_000;
@@ -67,9 +67,21 @@ class MarketTimeBracketTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-100_000, 100_000})
+  void containsMarketTimeFromStartOfSlewWithoutRawClock(int slewPpm) {
+    var bracket = new MarketTimeBracket(/* isClockRaw= */ false);
+    bracket.addRelayTime(EPOCH_NS, 0);
+    bracket.addProbeArrival(0, EPOCH_NS);
+
+    long nowNs = SECOND_NS + SECOND_NS * slewPpm / 1_000_000;
+    assertTrue(bracket.getLowerBoundNs(nowNs) <= EPOCH_NS + SECOND_NS);
+    assertTrue(bracket.getUpperBoundNs(nowNs) >= EPOCH_NS + SECOND_NS);
+  }
+
   @Test
   void estimateIsExactOnSymmetricPath() {
-    var bracket = new MarketTimeBracket();
+    var bracket = new MarketTimeBracket(/* isClockRaw= */ true);
     bracket.addRelayTime(EPOCH_NS + 300, 600);
     bracket.addProbeArrival(0, EPOCH_NS + 300);
 
@@ -78,7 +90,7 @@ class MarketTimeBracketTest {
 
   @Test
   void forwardStepOfMarketTimeVoidsUpperBound() {
-    var bracket = new MarketTimeBracket();
+    var bracket = new MarketTimeBracket(/* isClockRaw= */ true);
     bracket.addRelayTime(EPOCH_NS + 300, 600);
     bracket.addProbeArrival(0, EPOCH_NS + 300);
 

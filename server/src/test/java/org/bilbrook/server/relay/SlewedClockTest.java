@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.ForwardingNetwork;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,9 +35,8 @@ class SlewedClockTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-on-time-deliveries-exceed-spread.md")
   void marksDelayedDeliveriesAtStartOfSlewWithoutRawClock() {
-    assertDelayedDeliveriesAreLate(addParticipant(monotonicClock));
+    assertDelayedDeliveriesAreLate(addParticipant(/* unslewedClock= */ null));
   }
 
   @Test
