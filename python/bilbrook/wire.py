@@ -112,6 +112,8 @@ class SystemClock:
 
     def __init__(self) -> None:
         self.step_count = 0
+        # The raw clock just before the last result of `read_times_ns`.
+        self.raw_time_ns = 0
         # Bounds on real time minus monotonic time, which only a step changes.
         self._min_offset_ns = -(2**63)
         self._max_offset_ns = 2**63
@@ -125,12 +127,15 @@ class SystemClock:
         min_duration_ns = math.inf
         for _ in range(_MAX_CLOCK_READ_COUNT):
             step_count = self.step_count
+            start_ns = time.monotonic_ns()
+            raw_time_ns = read_raw_clock_ns()
             monotonic_ns = time.monotonic_ns()
             reading_ns = time.time_ns()
             end_ns = time.monotonic_ns()
             self._detect_step(reading_ns - end_ns, reading_ns - monotonic_ns)
-            if end_ns - monotonic_ns < min_duration_ns or self.step_count != step_count:
-                min_duration_ns = end_ns - monotonic_ns
+            if end_ns - start_ns < min_duration_ns or self.step_count != step_count:
+                min_duration_ns = end_ns - start_ns
+                self.raw_time_ns = raw_time_ns
                 times_ns = reading_ns, monotonic_ns
             if min_duration_ns <= _MAX_CLOCK_READ_NS:
                 break
@@ -155,15 +160,19 @@ class Prober:
         self._echo_receive_time_ns = 0
 
     def record_timestamp(self, market_time_ns: int, receive_time_ns: int) -> None:
+        """`receive_time_ns` is on the monotonic clock, which may run 10% fast."""
         self._echo_ns = market_time_ns
-        self._echo_receive_time_ns = receive_time_ns
+        min_age_ns = (time.monotonic_ns() - receive_time_ns) * 10 // 11
+        self._echo_receive_time_ns = read_raw_clock_ns() - min_age_ns
 
     def sample_probe(self) -> Probe:
         """Returns the fields of PROBE_FORMAT."""
         reading_ns, monotonic_ns = self._clock.read_times_ns()
-        held_ns = 0 if self._echo_ns == NO_ECHO else monotonic_ns - self._echo_receive_time_ns
+        raw_time_ns = self._clock.raw_time_ns
+        held_ns = 0 if self._echo_ns == NO_ECHO else raw_time_ns - self._echo_receive_time_ns
         bound_ns, step_count = self._reported_bound_ns, self._clock.step_count
-        return Probe(reading_ns, monotonic_ns, self._echo_ns, held_ns, bound_ns, step_count)
+        raw_ns = raw_time_ns if HAS_RAW_CLOCK else NO_RAW_TIME
+        return Probe(reading_ns, monotonic_ns, self._echo_ns, held_ns, bound_ns, step_count, raw_ns)
 
 
 @contextlib.asynccontextmanager

@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from bilbrook import wire
 from bilbrook.wire import Prober
 
 
@@ -42,6 +43,7 @@ def script_clock_reads(monkeypatch: pytest.MonkeyPatch, reads: list[tuple[int, i
 
     monkeypatch.setattr(time, "monotonic_ns", lambda: monotonic_ns)
     monkeypatch.setattr(time, "time_ns", read_real_time_ns)
+    monkeypatch.setattr(wire, "read_raw_clock_ns", lambda: monotonic_ns)
 
 
 @pytest.mark.parametrize(
@@ -66,3 +68,16 @@ def test_probe_has_no_reading_from_before_signalled_step(monkeypatch: pytest.Mon
     probe = Prober(None).sample_probe()
 
     assert (probe.reading_ns - probe.monotonic_ns, probe.step_count) == (10**9 + 7_000, 1)
+
+
+def test_measures_held_time_on_raw_clock(monkeypatch: pytest.MonkeyPatch) -> None:
+    raw_time_ns = 1200
+    monkeypatch.setattr(wire, "read_raw_clock_ns", lambda: raw_time_ns)
+    monkeypatch.setattr(time, "monotonic_ns", lambda: raw_time_ns * 13 // 12)
+    prober = Prober(None)
+    prober.record_timestamp(1, time.monotonic_ns())
+    raw_time_ns = 3600
+
+    probe = prober.sample_probe()
+
+    assert (probe.raw_monotonic_ns, probe.monotonic_ns, probe.held_ns) == (3600, 3900, 2400)

@@ -2,6 +2,8 @@ package org.bilbrook.client.clock;
 
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.core.clock.Probe;
+import org.bilbrook.transport.TimestampConverter;
+import org.jspecify.annotations.Nullable;
 
 /** Fills the probe fields of outgoing frames. One per connection; not thread-safe. */
 public final class ProbeSampler {
@@ -13,18 +15,34 @@ public final class ProbeSampler {
 
   private final ClockSource source;
   private final NanoClock monotonicClock;
+  private final @Nullable NanoClock rawClock;
+  private final @Nullable TimestampConverter rawConverter;
   private final Probe probe = new Probe();
   private long echoNs = Probe.NO_ECHO;
+
+  /** On the raw clock, if there is one. */
   private long echoReceiveTimeNs;
+
   private long previousBoundNs;
   private int coveredStepCount;
 
   /** The steps that certainly precede the last probe's reading. */
   private int probedStepCount;
 
+  /** Creates the sampler of a host without a raw clock. */
   public ProbeSampler(ClockSource source, NanoClock monotonicClock) {
+    this(source, monotonicClock, null);
+  }
+
+  /** {@code rawClock} is a monotonic clock that no time daemon slews, or null. */
+  public ProbeSampler(ClockSource source, NanoClock monotonicClock, @Nullable NanoClock rawClock) {
     this.source = source;
     this.monotonicClock = monotonicClock;
+    this.rawClock = rawClock;
+    rawConverter =
+        rawClock == null || rawClock.equals(monotonicClock)
+            ? null
+            : new TimestampConverter(monotonicClock, rawClock);
     coveredStepCount = source.getStepCount();
   }
 
@@ -35,7 +53,10 @@ public final class ProbeSampler {
    */
   public void recordServiceTime(long serviceTimeNs, long receiveTimeNs) {
     echoNs = serviceTimeNs;
-    echoReceiveTimeNs = receiveTimeNs;
+    echoReceiveTimeNs =
+        rawConverter == null
+            ? receiveTimeNs
+            : rawConverter.convertTimestamp(receiveTimeNs, rawConverter.sampleClocks());
   }
 
   /** Discards the echo. Call it when the connection closes. */
@@ -55,23 +76,29 @@ public final class ProbeSampler {
     long frameBoundNs = combineBounds(boundNs, previousBoundNs);
     previousBoundNs = boundNs;
     probedStepCount = source.getStepCount();
-    // The monotonic clock is read first, so that a stall cannot overstate the held time. A stall
-    // would still look like jitter, so the pair is read again and the fastest attempt is kept.
+    // The wall clock is read last, so that a stall cannot overstate the held time. A stall would
+    // still look like jitter, so the clocks are read again and the fastest attempt is kept.
+    NanoClock heldClock = rawClock == null ? monotonicClock : rawClock;
+    long heldUntilNs = 0;
     long monotonicNs = 0;
     long readingNs = 0;
     long minDurationNs = Long.MAX_VALUE;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && minDurationNs > MAX_READ_NS; attempt++) {
-      long startNs = monotonicClock.nanoTime();
+      long startNs = heldClock.nanoTime();
+      long attemptMonotonicNs = rawConverter == null ? startNs : monotonicClock.nanoTime();
       long timeNs = source.getTimeNs();
-      long durationNs = monotonicClock.nanoTime() - startNs;
+      long durationNs = heldClock.nanoTime() - startNs;
       if (durationNs < minDurationNs) {
         minDurationNs = durationNs;
-        monotonicNs = startNs;
+        heldUntilNs = startNs;
+        monotonicNs = attemptMonotonicNs;
         readingNs = timeNs;
       }
     }
-    long heldNs = echoNs == Probe.NO_ECHO ? 0 : monotonicNs - echoReceiveTimeNs;
-    return probe.set(readingNs, monotonicNs, echoNs, heldNs, frameBoundNs, source.getStepCount());
+    long heldNs = echoNs == Probe.NO_ECHO ? 0 : heldUntilNs - echoReceiveTimeNs;
+    return probe
+        .set(readingNs, monotonicNs, echoNs, heldNs, frameBoundNs, source.getStepCount())
+        .setRawMonotonicNs(rawClock == null ? Probe.NO_RAW_TIME : heldUntilNs);
   }
 
   /**

@@ -72,7 +72,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
             listener, cause -> stopClient(GatewayState.CLOSED, "the listener failed: " + cause));
     clock = network.getClock();
     connector = new IngressConnector(settings, network, random, new SessionListener());
-    sampler = new ProbeSampler(settings.clockSource(), clock);
+    sampler = new ProbeSampler(settings.clockSource(), clock, network.getUnslewedClock());
     orders = new OrderBuffer(settings.maxBufferedBytes());
     sender = new FrameSender(orders, sampler, clock, random);
     sender.setIntervals(DEFAULT_FRAME_INTERVAL_NS, DEFAULT_FRAME_INTERVAL_NS, clock.nanoTime());

@@ -47,7 +47,7 @@ final class RelayClock {
   RelayClock(ClockSource clockSource, NanoClock clock, @Nullable NanoClock unslewedClock) {
     this.unslewedClock = clock.equals(unslewedClock) ? null : unslewedClock;
     marketTime = new MarketTimeBracket(/* isClockRaw= */ unslewedClock != null);
-    probeSampler = new ProbeSampler(clockSource, clock);
+    probeSampler = new ProbeSampler(clockSource, clock, unslewedClock);
     nextProgressTimeNs = clock.nanoTime();
   }
 
@@ -78,8 +78,8 @@ final class RelayClock {
     if (nowNs - nextProgressTimeNs >= 0) {
       codec.startMessage(progressEncoder).nextBatchNumber(nextBatchNumber).maxLagNs(maxLagNs);
       int index = (int) (progressCount % RECENT_PROBE_COUNT);
-      probeUnslewedTimesNs[index] = readBracketTimeNs(nowNs);
       Probe probe = probeSampler.sampleProbe();
+      probeUnslewedTimesNs[index] = probe.getRawMonotonicNs();
       probeMonotonicTimesNs[index] = probe.getMonotonicNs();
       probe.encode(
           codec.getSendBuffer(), FeedCodec.HEADER_LENGTH + ProgressEncoder.probeEncodingOffset());

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Queue;
 import org.bilbrook.core.clock.Probe;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProbeSamplerTest {
   private final ManualHost host = new ManualHost();
@@ -28,6 +30,32 @@ class ProbeSamplerTest {
 
     sampler.clearEcho();
     assertEquals(Probe.NO_ECHO, sampler.sampleProbe().getEchoNs());
+  }
+
+  @Test
+  void sendsNoRawTimeWithoutRawClock() {
+    assertEquals(Probe.NO_RAW_TIME, sampler.sampleProbe().getRawMonotonicNs());
+  }
+
+  /** The echo is recorded 1 µs after its receipt. The raw clock has then run for 0.9 to 1.1 µs. */
+  @ParameterizedTest
+  @CsvSource({"9, 8999100", "10, 10000000", "11, 10999900"})
+  void measuresHeldTimeOnRawClockWithoutOverstatingIt(int rawRateTenths, long expectedHeldNs) {
+    var rawSampler =
+        new ProbeSampler(
+            new SystemClockSource(host.clocks, 1),
+            host.clocks.monotonicClock(),
+            () -> host.monotonicNs * rawRateTenths / 10);
+    rawSampler.recordServiceTime(41, host.monotonicNs);
+    host.monotonicNs += 5_000_000;
+    rawSampler.recordServiceTime(42, host.monotonicNs - 1_000);
+    host.monotonicNs += 10_000_000 - 1_000;
+
+    Probe probe = rawSampler.sampleProbe();
+
+    assertEquals(expectedHeldNs, probe.getHeldNs());
+    assertEquals(host.monotonicNs, probe.getMonotonicNs());
+    assertEquals(host.monotonicNs * rawRateTenths / 10, probe.getRawMonotonicNs());
   }
 
   @Test

@@ -98,7 +98,10 @@ public final class Probe {
     return echoNs;
   }
 
-  /** Returns the monotonic time between the receipt of the echo and the reading. */
+  /**
+   * Returns at most the time from the receipt of the echo to the reading: on the raw clock if the
+   * probe has raw time, and otherwise on the monotonic clock.
+   */
   public long getHeldNs() {
     return heldNs;
   }

@@ -41,7 +41,7 @@ final class SimulatedGateway extends SimulatedClient {
         ClientTimeline.createLagging(
             context.getTrueClock(),
             context.getWorkload().createGatewayPath(gatewayId),
-            context.getWorkload().createGatewayOscillator(gatewayId)));
+            context.getWorkload().createGatewayRawOscillator(gatewayId)));
     double groupNs = ORDERS_PER_GROUP * 1e9 / context.getWorkload().getOrdersPerSecond(gatewayId);
     deferralNs = Math.min(MAX_DEFERRAL_NS, (long) groupNs);
     SimulatedClock clock = context.getWorkload().createGatewayClock(gatewayId);

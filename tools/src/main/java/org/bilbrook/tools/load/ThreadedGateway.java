@@ -165,7 +165,7 @@ final class ThreadedGateway extends GatewayApplication implements AutoCloseable 
         ClientTimeline.createHolding(
             context.getTrueClock(),
             workload.createGatewayPath(gatewayId),
-            workload.createGatewayOscillator(gatewayId));
+            workload.createGatewayRawOscillator(gatewayId));
     var clockSource = new FrameClockSource(workload.createGatewayClock(gatewayId), timeline);
     GatewaySettings settings =
         GatewaySettings.create(credentials)

@@ -19,9 +19,11 @@ import org.bilbrook.tools.scenario.SimulatedPath;
 public final class ClientTimeline implements NanoClock {
   private final NanoClock trueClock;
   private final SimulatedPath path;
-  private final MonotonicOscillator oscillator;
+  private final MonotonicOscillator rawOscillator;
   private final long oscillatorStartNs;
   private final boolean isLagging;
+  private MonotonicOscillator oscillator;
+  private NanoClock rawClock = this;
   private LongUnaryOperator monotonicSlewNs = _ -> 0;
   private long lagNs;
   private long timeNs;
@@ -35,6 +37,7 @@ public final class ClientTimeline implements NanoClock {
     this.trueClock = trueClock;
     this.path = path;
     this.oscillator = oscillator;
+    rawOscillator = oscillator;
     this.oscillatorStartNs = oscillatorStartNs;
     this.isLagging = isLagging;
     lagNs = isLagging ? path.drawUplinkDelayNs() : 0;
@@ -59,9 +62,19 @@ public final class ClientTimeline implements NanoClock {
         clock, SimulatedPath.createDirect(), new MonotonicOscillator(0, 0), 0, false);
   }
 
-  /** Adds a continuous function of true time to the monotonic clock. */
+  /**
+   * Disciplines the monotonic clock as a time daemon does: its error becomes {@code slewNs}, a
+   * continuous function of true time. Only the raw clock keeps the oscillator's rate error. Call it
+   * before a client reads either clock.
+   */
   public void setMonotonicSlew(LongUnaryOperator slewNs) {
     monotonicSlewNs = slewNs;
+    oscillator = new MonotonicOscillator(rawOscillator.originNs(), 0);
+    rawClock = () -> rawOscillator.toReadingNs(getTimeNs() - oscillatorStartNs);
+  }
+
+  NanoClock getRawClock() {
+    return rawClock;
   }
 
   @Override

@@ -123,6 +123,11 @@ public class ImpairedNetwork implements Network {
     return timeline;
   }
 
+  @Override
+  public final NanoClock getUnslewedClock() {
+    return timeline.getRawClock();
+  }
+
   /** Closes this view's listeners and connections, as a crash would, but not the real network. */
   @Override
   public void close() {

@@ -101,10 +101,14 @@ public final class Workload {
         getClockGroup(gatewayId), createRandom("gateway path", gatewayId));
   }
 
+  /** Creates the oscillator that a gateway's raw clock shows, with its own rate error. */
+  public MonotonicOscillator createGatewayRawOscillator(int gatewayId) {
+    return MonotonicOscillator.drawOscillator(createRandom("gateway oscillator", gatewayId));
+  }
+
   /** A slewed monotonic clock has no rate error of its own; the caller adds the slewed error. */
   public MonotonicOscillator createGatewayOscillator(int gatewayId) {
-    MonotonicOscillator free =
-        MonotonicOscillator.drawOscillator(createRandom("gateway oscillator", gatewayId));
+    MonotonicOscillator free = createGatewayRawOscillator(gatewayId);
     return getClockGroup(gatewayId).slewsMonotonicClock()
         ? new MonotonicOscillator(free.originNs(), 0)
         : free;
@@ -133,13 +137,8 @@ public final class Workload {
   }
 
   public MonotonicOscillator createParticipantOscillator(int participantIndex) {
-    MonotonicOscillator free =
-        MonotonicOscillator.drawOscillator(
-            createRandom("participant oscillator", participantIndex));
-    return scenario.participants().useClockGroups()
-            && participantGroups.get(participantIndex).slewsMonotonicClock()
-        ? new MonotonicOscillator(free.originNs(), 0)
-        : free;
+    return MonotonicOscillator.drawOscillator(
+        createRandom("participant oscillator", participantIndex));
   }
 
   /** Returns the constant error of a node's wall clock; 0 without {@code separate_clocks}. */
