@@ -219,14 +219,19 @@ class Connection:
 
     @staticmethod
     async def open(
-        schema_id: int, host: str, port: int, tls: tuple[ssl.SSLContext, str] | None
+        schema_id: int,
+        host: str,
+        port: int,
+        tls: tuple[ssl.SSLContext, str] | None,
+        tcp_timeout_s: float | None = None,
     ) -> "Connection":
         """Connects; `tls` is the context and the expected node name, or None for plain TCP."""
         context, node = tls or (None, None)
         async with _limit_silence(CONNECT_TIMEOUT_S):
-            reader, writer = await asyncio.open_connection(
-                host, port, ssl=context, server_hostname="" if tls else None
-            )
+            async with _limit_silence(tcp_timeout_s):
+                reader, writer = await asyncio.open_connection(host, port)
+            if context:
+                await writer.start_tls(context)
         if tls:
             names = writer.get_extra_info("peercert").get("subjectAltName", ())
             if ("DNS", node) not in names:
