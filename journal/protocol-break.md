@@ -28,7 +28,7 @@ A feature that most frames or keys do not use is a message of its own, so that i
 | Raw time | `rawMonotonicNs` ends the probe | The same | |
 | Outcomes from the log | `OutcomeRequest`, `StoredOutcomes` | | `OutcomeQuery`, `OutcomeReply` |
 | Slow confirmation | `Status.gatewaySequenceLimit` | | |
-| Rollback witnesses | `Receipt`, `Logon.receipt` | | `ReceiptReport` |
+| Rollback witnesses | `Receipt`, `Logon.receipt` | | `LineageReport`, `LineageUpdate` |
 | Endpoint selection | `ServerStatus`, `Endpoints`, `Logon.switchGatewaySequence` | `ServerStatus`, the option `standby` | |
 | Standby engine | `Logon.isConditional` | | |
 | Session tags | | The option and the flag `sessionTag` | |

@@ -42,6 +42,7 @@ class Gateway:
         *,
         reported_bound_ns: int | None = None,
         is_publisher: bool = False,
+        receipt: str = "",
         logon_timeout_s: float | None = 30,
         on_missed_outcome: Callable[[Outcome], None] = lambda _: None,
     ) -> None:
@@ -51,6 +52,10 @@ class Gateway:
             gateway_id = credentials.gateway_ids[0]
         if gateway_id not in credentials.gateway_ids:
             raise ValueError(f"gateway_id {gateway_id} is not one of {credentials.gateway_ids}")
+        if len(receipt) > messages.MAX_RECEIPT_LENGTH:
+            raise ValueError(
+                f"receipt has {len(receipt)} characters, above {messages.MAX_RECEIPT_LENGTH}"
+            )
         self._credentials = credentials
         self._gateway_id = gateway_id
         self._is_publisher = is_publisher
@@ -72,6 +77,7 @@ class Gateway:
             callbacks,
             logon_timeout_s,
         )
+        self._connector.receipt = receipt
         self._logon_attempts = itertools.count(1)
         self._instance_id = secrets.randbits(63)
         self._outstanding: dict[int, tuple[Order, OutcomeFuture]] = {}
@@ -98,6 +104,14 @@ class Gateway:
     def epoch(self) -> int:
         """Identifies the history that sequence numbers refer to. A restore changes it."""
         return self._epoch
+
+    @property
+    def receipt(self) -> str:
+        """The latest proof of what the service has committed, or an empty string.
+
+        Pass it as `receipt` to the next process, whose logon then reveals a rollback of the log.
+        """
+        return self._connector.receipt
 
     async def __aenter__(self) -> Self:
         self._error = self._callback_error = None
@@ -166,6 +180,7 @@ class Gateway:
             self._instance_id,
             next(self._logon_attempts),
             epoch=self._epoch,
+            receipt=self.receipt,
             is_publisher=self._is_publisher,
         )
 

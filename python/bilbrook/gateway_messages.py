@@ -12,10 +12,12 @@ SCHEMA_ID = 2
 SCHEMA_VERSION = 3
 LOGON, FRAME, STANDBY, STANDBY_ECHO = 1, 2, 3, 9
 LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT, STANDBY_ACCEPTED, MOVE = 10, 11, 12, 13, 14, 15
+RECEIPT = 18
 FATAL_DISCONNECT_CODES = frozenset({1, 2, 3, 4, 9})
 EVICTED_DISCONNECT_CODE = 8
 THROTTLED_DISCONNECT_CODE = 7
 MAX_PAYLOAD_LENGTH = 1024
+MAX_RECEIPT_LENGTH = 512
 
 _FRAME = struct.Struct(f"<qqq{PROBE_FORMAT}HH")
 _ORDER = struct.Struct("<iH")
@@ -79,9 +81,10 @@ def encode_logon(
     *,
     epoch: int,
     is_publisher: bool,
+    receipt: str,
 ) -> bytes:
     block = struct.pack(
-        "<qqH??qH49x",
+        "<qqH??qH9x",
         instance_id,
         attempt,
         gateway_id,
@@ -90,7 +93,7 @@ def encode_logon(
         epoch,
         SCHEMA_VERSION,
     )
-    return _encode_message(LOGON, block, encode_text(firm) + encode_text(token))
+    return _encode_message(LOGON, block, b"".join(map(encode_text, (firm, token, receipt))))
 
 
 def encode_standby(

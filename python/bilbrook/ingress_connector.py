@@ -82,6 +82,7 @@ class IngressConnector:
         self._candidate: IngressLink | None = None
         self._is_move_requested = False
         self.last_failure = "no endpoint has answered"
+        self.receipt = ""
 
     async def run_links(self) -> None:
         """Runs until it is cancelled, or raises the error that a retry cannot cure."""
@@ -161,6 +162,8 @@ class IngressConnector:
                     echo = messages.encode_standby_echo(market_time_ns, message.receive_time_ns)
                     self._active.connection.send(echo)
                 self._accept_standby(link)
+            case messages.RECEIPT:
+                self.receipt = message.decode_text()
             case messages.MOVE:
                 if link is self._candidate:
                     self._adopt_candidate()

@@ -25,7 +25,9 @@ def read_key_vector() -> relay_session.Key:
 
 
 def test_encodes_logons() -> None:
-    logon = messages.encode_logon("acme", "t0", 7, 258, 1, epoch=0, is_publisher=False)
+    logon = messages.encode_logon(
+        "acme", "t0", 7, 258, 1, epoch=0, is_publisher=False, receipt="r1"
+    )
 
     assert logon == read_vector("gateway", "Logon")
     assert relay_session.encode_logon("acme", "t0") == read_vector("feed", "Logon")

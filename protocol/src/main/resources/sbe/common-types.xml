@@ -18,12 +18,6 @@
     <type name="length" primitiveType="uint16"/>
     <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
   </composite>
-  <composite name="CommitReceipt" description="Proof that the service reported a commit. Only the service can create one">
-    <type name="epoch" primitiveType="int64" description="0 if there is no receipt"/>
-    <type name="commitIndex" primitiveType="int64"/>
-    <type name="horizonNs" primitiveType="int64" description="The horizon logged at commitIndex"/>
-    <type name="mac" primitiveType="uint8" length="16" description="Of the preceding fields, under the cluster's receipt key"/>
-  </composite>
   <composite name="ServerProgress" description="What a client compares between the servers of its two connections">
     <type name="epoch" primitiveType="int64"/>
     <type name="term" primitiveType="int64" description="Of the latest leader that the server has heard from"/>

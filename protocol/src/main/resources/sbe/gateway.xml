@@ -18,11 +18,11 @@
     <field name="isPublisher" id="6" type="uint8" description="1 to publish results, 0 to submit orders"/>
     <field name="epoch" id="9" type="int64" description="From the client instance's LogonAccepted, or 0 before the first"/>
     <field name="maxVersion" id="10" type="uint16" description="The newest version that the client supports. The header has the oldest"/>
-    <field name="receipt" id="11" type="CommitReceipt" description="From the latest Receipt"/>
     <field name="switchGatewaySequence" id="12" type="int64" description="In a planned move, the first order that takes this connection; otherwise 0"/>
     <field name="isConditional" id="13" type="uint8" description="1 to fail instead of fencing a live client"/>
     <data name="firm" id="7" type="text"/>
     <data name="token" id="8" type="text"/>
+    <data name="receipt" id="11" type="text" description="From the latest Receipt, or empty"/>
   </sbe:message>
 
   <sbe:message name="Frame" id="2" description="A clock reading. orderCount protocol.OrderRecord entries follow, to the end of the message">
@@ -95,7 +95,7 @@
   </sbe:message>
 
   <sbe:message name="Receipt" id="18" description="To be presented in the next Logon">
-    <field name="receipt" id="1" type="CommitReceipt"/>
+    <data name="receipt" id="1" type="text" description="Opaque proof of a commit, which only the service can create"/>
   </sbe:message>
 
   <sbe:message name="ServerStatus" id="19" description="On both connections">

@@ -112,10 +112,6 @@
     <field name="firstGatewaySequence" id="3" type="int64"/>
     <field name="endGatewaySequence" id="4" type="int64" description="Exclusive"/>
   </sbe:message>
-  <sbe:message name="ReceiptReport" id="14" description="Forwards the authentic receipt of a logon">
-    <field name="gatewayId" id="1" type="uint16"/>
-    <field name="receipt" id="2" type="CommitReceipt"/>
-  </sbe:message>
 
   <!-- Replica to source -->
 

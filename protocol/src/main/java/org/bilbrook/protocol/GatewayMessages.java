@@ -19,6 +19,9 @@ public final class GatewayMessages {
   /** Longest logon message, in bytes. */
   public static final int MAX_LOGON_LENGTH = 1024;
 
+  /** Longest commit receipt, in ASCII characters. */
+  public static final int MAX_RECEIPT_LENGTH = 512;
+
   /** Longest frame, in bytes. */
   public static final int MAX_FRAME_LENGTH = 32 * 1024;
 

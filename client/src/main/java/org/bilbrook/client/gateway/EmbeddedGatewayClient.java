@@ -173,6 +173,11 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     return connector.getEpoch();
   }
 
+  /** See {@link GatewayClient#getReceipt}. Thread-safe. */
+  public String getReceipt() {
+    return connector.getReceipt();
+  }
+
   /** Returns the number of orders whose outcome has not been delivered. */
   public long getOutstandingCount() {
     return orders.getNextSequence() - nextOutcomeSequence;

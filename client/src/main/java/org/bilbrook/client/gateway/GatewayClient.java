@@ -211,6 +211,15 @@ public final class GatewayClient implements AutoCloseable {
     return epoch;
   }
 
+  /**
+   * Returns the latest proof of what the service has committed, or an empty string; also after
+   * {@link #close}. Pass it to {@link GatewaySettings#withReceipt} in the next process, whose logon
+   * then reveals a rollback of the service's disks.
+   */
+  public String getReceipt() {
+    return client.getReceipt();
+  }
+
   public GatewayState getState() {
     return state;
   }

@@ -9,6 +9,7 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.SystemClockSource;
+import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
@@ -25,6 +26,7 @@ import org.bilbrook.transport.TlsMaterial;
  * @param logonTimeout how long {@link GatewayClient#connect} waits for the first logon
  * @param warmUpTime how long after the JVM's first logon {@link GatewayClient#connect} returns at
  *     the earliest. Until then compilation delays frames, so that bursts are refused
+ * @param receipt the last {@link GatewayClient#getReceipt} of an earlier process, or empty
  */
 public record GatewaySettings(
     String firm,
@@ -36,7 +38,8 @@ public record GatewaySettings(
     boolean isPublisher,
     long maxBufferedBytes,
     Duration logonTimeout,
-    Duration warmUpTime) {
+    Duration warmUpTime,
+    String receipt) {
   private static final long DEFAULT_MAX_BUFFERED_BYTES = 128L << 20;
   private static final Duration DEFAULT_LOGON_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration DEFAULT_WARM_UP_TIME = Duration.ofSeconds(3);
@@ -61,6 +64,11 @@ public record GatewaySettings(
     }
     if (warmUpTime.isNegative()) {
       throw new IllegalArgumentException("warmUpTime must not be negative, but is " + warmUpTime);
+    }
+    if (receipt.length() > GatewayMessages.MAX_RECEIPT_LENGTH) {
+      throw new IllegalArgumentException(
+          "receipt must have at most %d characters, but has %d"
+              .formatted(GatewayMessages.MAX_RECEIPT_LENGTH, receipt.length()));
     }
   }
 
@@ -103,28 +111,33 @@ public record GatewaySettings(
         false,
         DEFAULT_MAX_BUFFERED_BYTES,
         DEFAULT_LOGON_TIMEOUT,
-        DEFAULT_WARM_UP_TIME);
+        DEFAULT_WARM_UP_TIME,
+        "");
   }
 
   public GatewaySettings withClockSource(ClockSource value) {
-    return withOptions(value, isPublisher, maxBufferedBytes, logonTimeout, warmUpTime);
+    return withOptions(value, isPublisher, maxBufferedBytes, logonTimeout, warmUpTime, receipt);
   }
 
   /** Returns these settings with {@code isPublisher} set. */
   public GatewaySettings asPublisher() {
-    return withOptions(clockSource, true, maxBufferedBytes, logonTimeout, warmUpTime);
+    return withOptions(clockSource, true, maxBufferedBytes, logonTimeout, warmUpTime, receipt);
   }
 
   public GatewaySettings withMaxBufferedBytes(long value) {
-    return withOptions(clockSource, isPublisher, value, logonTimeout, warmUpTime);
+    return withOptions(clockSource, isPublisher, value, logonTimeout, warmUpTime, receipt);
   }
 
   public GatewaySettings withLogonTimeout(Duration value) {
-    return withOptions(clockSource, isPublisher, maxBufferedBytes, value, warmUpTime);
+    return withOptions(clockSource, isPublisher, maxBufferedBytes, value, warmUpTime, receipt);
   }
 
   public GatewaySettings withWarmUpTime(Duration value) {
-    return withOptions(clockSource, isPublisher, maxBufferedBytes, logonTimeout, value);
+    return withOptions(clockSource, isPublisher, maxBufferedBytes, logonTimeout, value, receipt);
+  }
+
+  public GatewaySettings withReceipt(String value) {
+    return withOptions(clockSource, isPublisher, maxBufferedBytes, logonTimeout, warmUpTime, value);
   }
 
   /** Omits the token, so that settings can be logged. */
@@ -138,7 +151,8 @@ public record GatewaySettings(
       boolean isPublisher,
       long maxBufferedBytes,
       Duration logonTimeout,
-      Duration warmUpTime) {
+      Duration warmUpTime,
+      String receipt) {
     return new GatewaySettings(
         firm,
         token,
@@ -149,6 +163,7 @@ public record GatewaySettings(
         isPublisher,
         maxBufferedBytes,
         logonTimeout,
-        warmUpTime);
+        warmUpTime,
+        receipt);
   }
 }

@@ -102,6 +102,7 @@ final class IngressConnector {
   private long candidateEndNs;
   private long logonAttempt;
   private long epoch;
+  private volatile String receipt;
   private boolean hasLoggedOn;
   private State state = State.CONNECTING;
   private long dueNs;
@@ -118,6 +119,7 @@ final class IngressConnector {
     this.random = random;
     this.listener = listener;
     endpoints = settings.ingresses();
+    receipt = settings.receipt();
     hasOneNode = endpoints.stream().map(Endpoint::node).distinct().count() == 1;
     clock = network.getClock();
     instanceId = random.nextLong();
@@ -148,6 +150,11 @@ final class IngressConnector {
 
   long getEpoch() {
     return epoch;
+  }
+
+  /** Thread-safe. */
+  String getReceipt() {
+    return receipt;
   }
 
   String getLastFailure() {
@@ -311,7 +318,7 @@ final class IngressConnector {
   }
 
   private void sendLogon(IngressLink link) {
-    link.sendLogon(instanceId, ++logonAttempt, epoch);
+    link.sendLogon(instanceId, ++logonAttempt, epoch, receipt);
   }
 
   private void startMove() {
@@ -416,6 +423,11 @@ final class IngressConnector {
         throw new FormatException("outcomes arrived on a standby connection");
       }
       listener.onOutcomes(buffer, offset, limit);
+    }
+
+    @Override
+    public void onReceipt(String latestReceipt) {
+      receipt = latestReceipt;
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.bilbrook.protocol.sbe.gateway.LogonEncoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.MoveDecoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesDecoder;
+import org.bilbrook.protocol.sbe.gateway.ReceiptDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEchoEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEncoder;
@@ -56,6 +57,8 @@ final class IngressLink implements ConnectionHandler {
     void onLogonAccepted(IngressLink link, LogonAcceptedDecoder message, long receiveTimeNs);
 
     void onOutcomes(IngressLink link, DirectBuffer buffer, int offset, int limit);
+
+    void onReceipt(String receipt);
 
     void onDisconnect(IngressLink link, DisconnectCode code, String reason);
 
@@ -150,7 +153,7 @@ final class IngressLink implements ConnectionHandler {
     link.disableHandshakeBackoff();
   }
 
-  void sendLogon(long instanceId, long attempt, long epoch) {
+  void sendLogon(long instanceId, long attempt, long epoch, String receipt) {
     boolean isReconnect = epoch != 0;
     var buffer = new ExpandableArrayBuffer();
     LogonEncoder logon =
@@ -164,7 +167,8 @@ final class IngressLink implements ConnectionHandler {
             .isPublisher(encodeFlag(settings.isPublisher()))
             .maxVersion(SCHEMA_VERSION)
             .firm(settings.firm())
-            .token(settings.token());
+            .token(settings.token())
+            .receipt(receipt);
     isLogonSent = true;
     link.setIdleTimeoutNs(isReconnect ? RECONNECT_TIMEOUT_NS : COLD_TIMEOUT_NS);
     link.restartIdleTimer();
@@ -238,6 +242,10 @@ final class IngressLink implements ConnectionHandler {
         listener.onStandbyAccepted(this, standbyAccepted.marketTimeNs(), receiveTimeNs);
       }
       case UseStreamDecoder.TEMPLATE_ID -> listener.onStreamRequested(this, receiveTimeNs);
+      case ReceiptDecoder.TEMPLATE_ID ->
+          listener.onReceipt(
+              GatewayMessages.readText(
+                  buffer, GatewayMessages.getBodyOffset(buffer, offset), offset + length));
       case MoveDecoder.TEMPLATE_ID -> listener.onMove(this);
       case DisconnectDecoder.TEMPLATE_ID ->
           readDisconnect(

@@ -14,7 +14,8 @@ record Logon(
     boolean isPublisher,
     long epoch,
     String firmName,
-    String token)
+    String token,
+    String receipt)
     implements GatewayIdentity {
 
   /** Decodes a connection's first message, or throws {@link FormatException}. */
@@ -29,6 +30,7 @@ record Logon(
         new LogonDecoder().wrap(buffer, blockOffset, blockLength, LogonDecoder.SCHEMA_VERSION);
     int firmOffset = GatewayMessages.getBodyOffset(buffer, offset);
     int limit = offset + length;
+    int tokenOffset = GatewayMessages.skipText(buffer, firmOffset, limit);
     return new Logon(
         message.gatewayId(),
         message.clientInstanceId(),
@@ -37,7 +39,9 @@ record Logon(
         message.isPublisher() != 0,
         message.epoch(),
         readFirmName(buffer, firmOffset, limit),
-        readToken(buffer, firmOffset, limit));
+        GatewayMessages.readText(buffer, tokenOffset, limit),
+        GatewayMessages.readText(
+            buffer, GatewayMessages.skipText(buffer, tokenOffset, limit), limit));
   }
 
   /** Replaces unprintable characters, because the name is logged before it is authenticated. */

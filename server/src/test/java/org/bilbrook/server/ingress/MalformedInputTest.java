@@ -35,8 +35,8 @@ class MalformedInputTest {
   @Test
   void namesTheDefectOfLogon() {
     assertLogonError(RawGateway.createLogon(0, 1).limit(5), "below the header length");
-    assertLogonError(RawGateway.createLogon(0, 1).limit(20), "expected a whole block of 79");
-    assertLogonError(RawGateway.createLogon(0, 1).limit(96), "text field extends beyond");
+    assertLogonError(RawGateway.createLogon(0, 1).limit(20), "expected a whole block of 39");
+    assertLogonError(RawGateway.createLogon(0, 1).limit(56), "text field extends beyond");
     assertLogonError(RawGateway.createLogon(0, 1).putShort(4, (short) 7), "schemaId is 7");
     assertLogonError(RawGateway.createLogon(0, 1).putShort(6, (short) 9), "format version 9");
     assertLogonError(RawGateway.createLogon(0, 1).putShort(2, (short) 2), "not Logon");

@@ -44,25 +44,26 @@ final class RawGateway implements ConnectionHandler {
   }
 
   static ByteBuffer createLogon(int gatewayId, long instanceId) {
-    ByteBuffer message = startMessage(79, 1).putLong(instanceId).putLong(1);
+    ByteBuffer message = startMessage(39, 1).putLong(instanceId).putLong(1);
     message.putShort((short) gatewayId).put((byte) 0).put((byte) 0).putLong(0);
-    message.putShort(VERSION).put(new byte[40]).putLong(0).put((byte) 0);
-    return appendCredentials(message, gatewayId);
+    message.putShort(VERSION).putLong(0).put((byte) 0);
+    return appendTexts(message, "firm" + gatewayId, OrderEntryFixture.TOKEN, "");
   }
 
   /** Returns a request at the gateway's preferred worker. */
   static ByteBuffer createStandby(int gatewayId) {
-    return appendCredentials(
+    return appendTexts(
         startMessage(6, 3)
             .putShort((short) gatewayId)
             .put((byte) 0)
             .put((byte) 1)
             .putShort(VERSION),
-        gatewayId);
+        "firm" + gatewayId,
+        OrderEntryFixture.TOKEN);
   }
 
-  private static ByteBuffer appendCredentials(ByteBuffer message, int gatewayId) {
-    for (String text : new String[] {"firm" + gatewayId, OrderEntryFixture.TOKEN}) {
+  private static ByteBuffer appendTexts(ByteBuffer message, String... texts) {
+    for (String text : texts) {
       message.putShort((short) text.length()).put(text.getBytes(StandardCharsets.UTF_8));
     }
     return message.flip();
@@ -123,7 +124,7 @@ final class RawGateway implements ConnectionHandler {
         echoReceiveTimeNs = receiveTimeNs;
       }
       case 12 -> outcomesMessageCount++;
-      case 14, 16 -> {}
+      case 14, 16, 18 -> {}
       case 15 -> moveCount++;
       default -> {
         disconnectCode = DisconnectCode.fromCode(buffer.getByte(offset + 8));

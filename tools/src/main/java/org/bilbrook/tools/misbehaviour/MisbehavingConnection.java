@@ -123,7 +123,8 @@ final class MisbehavingConnection {
             .attempt(1)
             .gatewayId(credentials.gatewayIds().getFirst())
             .firm(credentials.firm())
-            .token(kind == Kind.WRONG_TOKEN ? "wrong" : credentials.token());
+            .token(kind == Kind.WRONG_TOKEN ? "wrong" : credentials.token())
+            .receipt("");
     buffer.putInt(0, logon.limit() - PREFIX_LENGTH, LITTLE_ENDIAN);
     socket.getOutputStream().write(buffer.byteArray(), 0, logon.limit());
   }
