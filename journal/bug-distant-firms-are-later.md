@@ -1,4 +1,4 @@
-# Honest distant firms reliably receive batches later (partly open)
+# Honest distant firms reliably receive batches later
 
 Found by a model's review of the release design, and in the investigation of bug-replay-starves-under-compensation.md.
 
@@ -7,13 +7,16 @@ Found by a model's review of the release design, and in the investigation of bug
 **Cause.** A relay worker sent one batch's keys at a time, so a distant firm's key could not leave before the previous batch's send
 window had ended. With a pinned delay of 900 µs and a batch every 500 µs, it received every second batch 845 µs later.
 
-**Fix.** A worker keeps the plans of up to 16 overlapping batches, and sends their keys in the order of their times.
+**Fix.** A worker keeps the plans of all overlapping batches, and sends their keys in the order of their times.
+
+The first fix kept only 16 plans, which is 8 ms of batches, although `max_path_compensation` can be 50 ms. With a pinned delay of 40 ms, the 18th batch was 39.7 ms late.
+That limit came from a fixed ring of the ciphertexts that await their keys, which is now a queue. The largest lead bounds both.
 
 **Cost.** A ciphertext may now be sent in a gap between one batch's keys, if the whole round fits.
 
-**Test.** `SustainedReleaseTest.compensatesPathThatExceedsBatchInterval`, which now checks every batch instead of the last.
+**Test.** `SustainedReleaseTest.compensatesPathThatExceedsBatchInterval`, which now checks every batch instead of the last, and `compensatesPathThatSpansManyBatches`.
 
-## Open: measured compensation is limited to the zone's median
+## A limit in principle: measured compensation is limited to the zone's median
 
 A firm 900 µs away, beside two near ones, is 880 µs later, until the operator pins its delay or gives it a zone of three such firms.
 
@@ -26,5 +29,5 @@ come from outside, which is what zones and pinned delays are; see zone-compensat
 **Attempt.** Compensating every measured delay up to `max_path_compensation` makes the distant firm's test pass. A near firm that inflates its round trip
 then has each key up to 880 µs before the others, exactly what the honest firm lost. That turns a disadvantage which the operator can remove into a lead which any firm can take.
 
-**Test.** `SustainedReleaseTest.compensatesFirmBeyondMedianDelay` is expected to fail, and
+**Test.** `SustainedReleaseTest.firmBeyondMedianDelayIsLaterByAtMostItsExcessUntilItIsPinned` checks [the bound](../docs/concepts/limits.md#a-distant-firm), and
 `EarlyKnowledgeTest.inflatedRoundTripGainsNothingAndIsReported` shows the promise that takes precedence.

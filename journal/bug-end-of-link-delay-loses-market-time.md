@@ -1,17 +1,23 @@
-# A node that started behind a delay can lose market time when the delay ends
+# A node that started behind a delay lost market time when the delay ended
 
-Open. Found by a model, with the script of an independent model tester of the clocks.
+Fixed. Found by a model, with the script of an independent model tester of the clocks.
 
 **Symptom.** An ingress started while its time links had delays of 9.6 and 10.4 ms. When the delays ended, it briefly lost market time in 1 of 10 runs. Its six gateways logged on again,
 and 133 orders were refused. No orders were inverted.
 
-**Probable cause.** `OscillatorTracker` can close a block when only one direction has had an undelayed probe. That round trip is a new minimum, so the offset moves by half the delay.
+**Cause.** `OscillatorTracker` can close a block when only one direction has had an undelayed probe. That round trip is a new minimum, so the offset moves by half the delay.
 The node steps its clock, and is unsynchronized during the step back. The simulation shows the loss with and without the tracker's [step after a small jump](bug-small-ingress-jump-flags-good-clocks.md).
 
 **Attempt.** Keeping a block open for one more block's duration after its minimum half round trip has fallen by over 0.5 ms passed `TimeSynchronizerTest`, with directions that recover 30 or 70 ms apart.
 It still failed at 500 ms apart. It had no system simulation and no run on real processes, and was not kept.
 
-**Test.** `TimeSynchronizerTest.endOfInboundDelayBeforeOutboundDelayKeepsNodeSynchronized`, an expected failure.
+**Fix.** The tracker was right: its new interval still held the node's time, at its edge. The synchronizer was wrong to go to the interval's middle. A node whose links are far wider than its peers'
+now corrects only the error beyond its estimate's bound. With delays of 4 to 20 ms whose directions recover 30 ms to 10 s apart, it stays within 100 µs; before, it moved by up to 10 ms.
+Limiting only the steps would not suffice, since the node would slew to the middle and then have to step back.
+
+A node whose delay was uneven from the start is truly wrong, and must still correct that. See [the limits](../docs/concepts/limits.md#a-node-that-starts-behind-an-uneven-delay).
+
+**Tests.** `TimeSynchronizerTest.endOfInboundDelayBeforeOutboundDelayKeepsNodeSynchronized` and `delayThatEndsInOneDirectionFirstMovesNoClock`. The fix has not run behind delays on real processes.
 
 An independent model tester compared the tracker before and after [its last changes](bug-small-ingress-jump-flags-good-clocks.md), with delays of 20 ms on real processes. When both directions
 recovered together, 0 and 1 of 20 trials lost market time. When the outbound one recovered 30 ms later, 6 and 3 of 10 did.

@@ -1,6 +1,6 @@
 # A leader whose clock jumped acknowledged orders early
 
-Found by an independent model tester of the core. Partly fixed.
+Found by an independent model tester of the core. Fixed, up to a limit in principle.
 
 **Symptom.** After five forward jumps of 50 ms in the leader's `CLOCK_MONOTONIC_RAW`, 73 of 23,964 acknowledgements preceded both
 the release time and the delivery of their batch by more than 2 ms. The largest lead was 49.7 ms.
@@ -8,25 +8,44 @@ the release time and the delivery of their batch by more than 2 ms. The largest 
 **Cause.** A node needs a probe exchange and an update, about 15 ms, to detect its own jump. Until then the leader assigned release
 times by the jumped clock, and advanced the release position by it, while the relays held the keys until their correct clocks agreed.
 
-**Fix.** One host cannot tell a jump from a stall. Each node now keeps a *verified time*: the send time of its last probe whose
+**First fix.** One host cannot tell a jump from a stall. Each node now keeps a *verified time*: the send time of its last probe whose
 arrival on another kernel matched the tracked offset. After a gap of more than 2 ms between two readings of the release thread, the
 release position follows the verified time until that has passed the gap. With the same five jumps, none of 23,983 acknowledgements
 was early.
 
-**Cost.** After such a stall, acknowledgements wait for up to two probe intervals, 10 ms, and a round trip. Keys do not wait. A leader
-that loses all its time links to other hosts can hold acknowledgements for 3.5 s, and then trusts its own clock. Nodes on one kernel
-need no verification.
+## Release times from the jumped clock
 
-**Open.** The keys of those 15 ms still carry a release time that is too late by the jump. The next leader releases these batches, to
-all firms alike, when its hold-off ends. In the simulation, jumps of 20 to 500 ms gave no early delivery. After a jump of 2 s, a batch
-was delivered 1.45 s before its stated release time.
+**Cause.** The keys of those 15 ms carried a release time that was too late by the jump. The next leader's hold-off assumes that no release time is more than
+`max_release_delay` after its proposal. After simulated jumps of 0.6, 2 and 60 s, it released batches 0.05, 1.45 and 59.4 s before their stated times.
 
-**Attempt, not kept.** The leader sent a key only once its release time was within `max_release_delay` of a clock that omits unverified gaps. Simulated jumps of 20 ms to 60 s then gave no early delivery.
-In a build with other changes, `leaderAcknowledgesNothingByJumpedClock` and two simulation seeds failed, and the cause was not isolated.
+| Option | Result |
+|---|---|
+| Send a key only once its time is verified | Built earlier, and not kept: it stopped the early deliveries, but a test and two simulation seeds failed for a cause that was not isolated. It also needs a queue, and stops the feed while the time links are down |
+| Take the whole release time from verified time | Not built. That time lags by up to 10 ms, so every stall of 2 ms would make batches late |
+| Compare the raw clock with the host's real-time clock | Not built. It would pass every test, since the tests move only the raw clock, but a real jump of the counter moves both |
+| **Start only the cap of `max_release_delay` from verified time** | Built. Jumps of 3 ms to 60 s give no early delivery |
 
-**Jumps of under 2 ms** are no gap, and can advance an acknowledgement by their size. The release thread sleeps for up to 1 ms, and a sleep and a jump give the same readings of every local clock.
-Only a probe exchange tells them apart, so every acknowledgement would have to wait for one, or for a further 2 ms.
-Of 18 simulated jumps of 0.3 to 1.9 ms, 14 advanced an acknowledgement, by up to 0.7 ms. Early deliveries after such a jump were also reported, but these runs showed none.
+`VerifiedClock` now keeps running and omits the unverified gaps, where it used to stand still. Otherwise one stall of 2 ms without time links would have made every batch late for 3.5 s.
 
-**Tests.** `LostMarketTimeTest.leaderAcknowledgesNothingByJumpedClock`, `TimeSynchronizerTest.verifiedTimeNeverFollowsOwnJump` and
-`nodeWithoutPeersNeedsNoVerification`. `LostMarketTimeTest.nothingPrecedesReleaseTimeFromJumpedClock` and `VerifiedClockTest.omitsJumpBelowTwoMilliseconds` are expected to fail.
+**Cost.** After a stall of the whole process for nearly `max_release_delay`, the batches that commit before the next probe returns, within about 5 ms, are late for everyone.
+Acknowledgements lag by the stall until then. Nodes on one kernel need no verification.
+
+## Jumps of under 2 ms
+
+The release thread sleeps for up to 1 ms, and a sleep and a jump give the same readings of every local clock. We had concluded that every acknowledgement would have to wait for a probe.
+That was wrong: an acknowledgement passes through an ingress, which has a clock of its own. `Outcomes` now carries the leader's time, and the ingress holds a message that arrives before that time.
+Simulated jumps of 0.9 and 1.6 ms had advanced an acknowledgement by 148 and 848 µs, and now advance none. A correct message is held only if the two nodes differ by more than its transit time.
+
+**Failed attempt.** The first version added the ingress's bound to its time, and the jump of 0.9 ms still gave 148 µs. The leader was the reference, so its jump *became* market time:
+every other node widened its bound by the jump, was doubtful, and slewed after it. Now a reference that is provably over 250 µs from the replicas' median resigns.
+It decides that alone, because the nodes' link bounds differ, and two references would both claim a bound of 0. With only two replicas there is no median, and the tolerance stays 1 ms.
+
+## Relays
+
+A relay had no `VerifiedClock`. With a second relay 1.5 ms away, jumps of 3 ms to 2 s on the first released a batch 245 to 498 µs early. Waiting for a probe after each stall would delay keys by up to 10 ms,
+so a relay also accepts a key that committed within the last 2 ms as verification. In a busy market it has one as soon as it resumes.
+
+What remains is in [the limits](../docs/concepts/limits.md#a-forward-jump-of-a-clock-that-times-a-release). A probe that is itself delayed by more than the jump also hides it, until a faster one returns.
+
+**Tests.** In `LostMarketTimeTest`: `leaderAcknowledgesNothingByJumpedClock`, `nothingPrecedesReleaseTimeFromJumpedClock`, `nothingPrecedesReleaseTimeAfterJumpThatResemblesSleep` and `relayReleasesNothingByJumpedClock`.
+In `TimeSynchronizerTest`: `verifiedTimeNeverFollowsOwnJump` and `smallJumpOfReferenceMovesNoOtherNode`. `VerifiedClockTest`.

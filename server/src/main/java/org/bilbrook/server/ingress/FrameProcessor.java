@@ -118,6 +118,8 @@ final class FrameProcessor {
   }
 
   private void processGatewayFrame(GatewaySession session, Frame frame, long receiveTimeNs) {
+    // A step of market time precedes the narrowing of its bound, so the bound is read first.
+    long marketBoundNs = marketClock.getBoundNs();
     long marketTimeNs = marketClock.toMarketTimeNs(receiveTimeNs);
     Probe probe = frame.probe;
     // The frames of one write repeat one probe.
@@ -125,11 +127,14 @@ final class FrameProcessor {
         || probe.getReadingNs() != session.lastProbeReadingNs) {
       session.lastProbeMonotonicNs = probe.getMonotonicNs();
       session.lastProbeReadingNs = probe.getReadingNs();
-      long marketBoundNs = marketClock.getBoundNs();
       clocks.discardStaleFit(marketTimeNs, marketBoundNs, marketClock.getUtcOffsetNs());
       clocks.advanceTo(marketTimeNs, marketBoundNs);
       session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
       session.estimator.addProbe(probe, marketTimeNs, marketBoundNs);
+      long leadNs = probe.getReadingNs() - session.estimator.getCorrectionNs() - marketTimeNs;
+      boolean isOutOfRange =
+          session.estimator.getStatus() == ClockStatus.OFFSET_BEYOND_WINDOW || leadNs > maxWindowNs;
+      session.rangeCheck.recordProbe(isOutOfRange, marketTimeNs, marketClock);
     }
     if (frame.orderCount > 0) {
       admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs);
@@ -173,6 +178,9 @@ final class FrameProcessor {
 
   /** Sends the leader a clock summary if one is due; returns whether the status has changed. */
   private boolean reportClock(GatewaySession session, long nowNs) {
+    if (session.rangeCheck.isPending(marketClock)) {
+      return false;
+    }
     ClockStatus status = session.estimator.getStatus();
     boolean hasChanged = status != session.clockStatus;
     if (hasChanged) {

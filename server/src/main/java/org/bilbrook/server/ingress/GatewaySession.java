@@ -19,6 +19,7 @@ final class GatewaySession {
   final long sessionId;
   final GatewayLimits limits;
   final GatewayClockEstimator estimator;
+  final ClockRangeCheck rangeCheck = new ClockRangeCheck();
   final GatewayWindow window;
   final SessionPace pace;
   final Handover handover;
@@ -53,10 +54,10 @@ final class GatewaySession {
   /** By reason, the refusals that the worker has counted and whose outcomes have not returned. */
   final long[] pendingRefusalCounts = new long[RefusalReason.values().length];
 
-  /**
-   * Orders refused for overload that are in no run yet; they end at {@link #nextGatewaySequence}.
-   */
+  /** Refused orders that are in no run yet; they end at {@link #nextGatewaySequence}. */
   int deferredRefusalCount;
+
+  RefusalReason deferredRefusalReason = RefusalReason.OVERLOADED;
 
   /** Length of the orders offered in the current period of {@link LoadShedder}. */
   long offeredBytes;

@@ -102,7 +102,7 @@ public final class IngressWorker implements Agent {
     pacer = new FramePacer(config.settings(), nowNs);
     replies = new ReplyWriter(marketClock, pacer, config.settings());
     leader = new LeaderLink(config, network, new LeaderListener());
-    admission = new OrderAdmission(fragments, closer, shedder, monitor, maxWindowNs);
+    admission = new OrderAdmission(fragments, closer, shedder, monitor, marketClock, maxWindowNs);
     clocks = new WorkerClocks(config.sourceId(), config.clockSettings());
     processor =
         new FrameProcessor(

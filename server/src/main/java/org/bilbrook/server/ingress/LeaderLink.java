@@ -212,7 +212,7 @@ final class LeaderLink {
     int workCount = 0;
     for (int index = 0; index < replicas.size(); index++) {
       ReconnectingLink link = replicas.get(index).link;
-      workCount += link.doWork();
+      workCount += link.doWork() + replicas.get(index).deliverHeldOutcomes(nowNs);
       if (isHeartbeatDue) {
         link.send(encodeHeartbeat(replicas.get(index).leaderEpoch), 0, heartbeat.limit());
       }
@@ -427,6 +427,7 @@ final class LeaderLink {
 
   private final class Replica implements ConnectionHandler {
     final ReconnectingLink link;
+    final EarlyOutcomes earlyOutcomes = new EarlyOutcomes(marketClock);
     long term;
     long leaderEpoch;
     long lastMessageTimeNs;
@@ -469,9 +470,24 @@ final class LeaderLink {
       } else if (templateId == SourceAcceptedDecoder.TEMPLATE_ID) {
         onSourceAccepted(
             new SourceAcceptedDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder));
-      } else if (isAccepted) {
+      } else if (isAccepted && !tryHoldOutcomes(connection, buffer, offset, length)) {
         onLeaderMessage(buffer, offset, length, receiveTimeNs);
       }
+    }
+
+    int deliverHeldOutcomes(long nowNs) {
+      return earlyOutcomes.deliverDueMessage(this, nowNs);
+    }
+
+    private boolean tryHoldOutcomes(
+        Connection connection, DirectBuffer buffer, int offset, int length) {
+      if (headerDecoder.templateId() != OutcomesDecoder.TEMPLATE_ID) {
+        return false;
+      }
+      long sendTimeNs =
+          outcomesDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder).sendTimeNs();
+      return earlyOutcomes.tryHoldMessage(
+          connection, buffer, offset, length, sendTimeNs, clock.nanoTime());
     }
 
     @Override

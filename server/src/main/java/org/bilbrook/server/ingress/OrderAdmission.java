@@ -7,6 +7,7 @@ import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.node.time.MarketClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ final class OrderAdmission {
   private final SlotCloser closer;
   private final LoadShedder shedder;
   private final IngressMonitor monitor;
+  private final MarketClock marketClock;
   private final long maxWindowNs;
 
   // The frame in progress.
@@ -43,11 +45,13 @@ final class OrderAdmission {
       SlotCloser closer,
       LoadShedder shedder,
       IngressMonitor monitor,
+      MarketClock marketClock,
       long maxWindowNs) {
     this.fragments = fragments;
     this.closer = closer;
     this.shedder = shedder;
     this.monitor = monitor;
+    this.marketClock = marketClock;
     this.maxWindowNs = maxWindowNs;
   }
 
@@ -67,11 +71,15 @@ final class OrderAdmission {
     // Each run costs the leader work and memory, so consecutive refusals for overload share one.
     if (shedder.isFull()
         || !shedder.admitBytes(session, frame.recordsLength + FragmentWriter.RUN_HEADER_LENGTH)) {
-      session.deferredRefusalCount = Math.addExact(session.deferredRefusalCount, frame.orderCount);
-      session.nextGatewaySequence += frame.orderCount;
+      deferRefusals(session, frame.orderCount, RefusalReason.OVERLOADED);
       return;
     }
-    flushDeferredRefusals(session, receiveTimeNs);
+    if (session.rangeCheck.isPending(marketClock) && !session.firm.isSuspended()) {
+      // If this node's clock has jumped, the session ends first and the gateway resends the orders.
+      deferRefusals(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
+      return;
+    }
+    appendDeferredRefusals(session);
     if (session.firm.isSuspended()) {
       refuseOrders(session, frame.orderCount, RefusalReason.SUSPENDED);
       return;
@@ -154,15 +162,35 @@ final class OrderAdmission {
     fragments.prepareWriter(timeNs).startRun(gatewayId, sessionId, 0, 0).addDisconnect();
   }
 
-  /** Appends the refusals for overload that were only counted so far. */
+  /** Appends the refusals that were only counted so far, unless their reason is unverified. */
   void flushDeferredRefusals(GatewaySession session, long timeNs) {
-    int count = session.deferredRefusalCount;
-    if (count > 0) {
+    if (!hasUnverifiedRefusals(session)) {
       nowNs = timeNs;
-      session.deferredRefusalCount = 0;
-      session.nextGatewaySequence -= count;
-      refuseOrders(session, count, RefusalReason.OVERLOADED);
+      appendDeferredRefusals(session);
     }
+  }
+
+  private boolean hasUnverifiedRefusals(GatewaySession session) {
+    return session.deferredRefusalCount > 0
+        && session.deferredRefusalReason == RefusalReason.CLOCK_OUT_OF_RANGE
+        && session.rangeCheck.isPending(marketClock);
+  }
+
+  /** Orders that follow unverified refusals are out of range too, and share their reason. */
+  private void deferRefusals(GatewaySession session, int count, RefusalReason reason) {
+    if (reason != session.deferredRefusalReason && !hasUnverifiedRefusals(session)) {
+      appendDeferredRefusals(session);
+      session.deferredRefusalReason = reason;
+    }
+    session.deferredRefusalCount = Math.addExact(session.deferredRefusalCount, count);
+    session.nextGatewaySequence += count;
+  }
+
+  private void appendDeferredRefusals(GatewaySession session) {
+    int count = session.deferredRefusalCount;
+    session.deferredRefusalCount = 0;
+    session.nextGatewaySequence -= count;
+    refuseOrders(session, count, session.deferredRefusalReason);
   }
 
   private @Nullable RefusalReason findRefusalReason(int orderIndex, int timeOffsetNs) {

@@ -27,6 +27,9 @@ final class DataSender {
    */
   private static final int TURNS_PER_HISTORY_TURN = 8;
 
+  /** How many batches a ciphertext may be sent ahead of the next key. */
+  private static final int MAX_LEAD_COUNT = 32;
+
   private final TreeNode node;
   private final Spool spool;
   private final List<ParticipantSession> sessions;
@@ -84,7 +87,7 @@ final class DataSender {
   private void startRound(long batchNumber, long nextKeyBatchNumber, long waitNs) {
     SpoolEntry entry = spool.getEntry(batchNumber);
     Ciphertext ciphertext = entry == null ? null : entry.ciphertext();
-    if (ciphertext == null || batchNumber - nextKeyBatchNumber >= FeedWriter.MAX_LEAD_COUNT / 2) {
+    if (ciphertext == null || batchNumber - nextKeyBatchNumber >= MAX_LEAD_COUNT) {
       return;
     }
     if (ciphertext.fullLength() > FeedCodec.MAX_INLINE_LENGTH) {

@@ -2,6 +2,7 @@ package org.bilbrook.server.relay;
 
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.feed.FeedCodec;
@@ -30,18 +31,17 @@ final class FeedWriter {
   /** A batch that is sent this long after its release time counts as replayed, and not as live. */
   private static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** How many batches a ciphertext may be sent ahead of its key; a power of two. */
-  static final int MAX_LEAD_COUNT = 64;
-
   private final WorkerContext context;
   private final Connection control;
   private final boolean isResultsOnly;
   private final byte[] secret = new byte[BatchCipher.KEY_LENGTH];
 
-  /** For ciphertexts that were sent ahead: the identifier, and {@link #sentBytes} after it. */
-  private final long[] sentIds = new long[MAX_LEAD_COUNT];
+  /**
+   * A triple for each ciphertext that awaits its key: the batch number, the identifier, and {@link
+   * #sentBytes} after it.
+   */
+  private final LongArrayQueue sentAhead = new LongArrayQueue();
 
-  private final long[] sentEndPositions = new long[MAX_LEAD_COUNT];
   private @Nullable Connection data;
   private long sentBytes;
   private long probeMonotonicNs;
@@ -93,8 +93,9 @@ final class FeedWriter {
         || !writeCiphertext(batchNumber, ciphertext)) {
       return false;
     }
-    sentIds[getLeadIndex(batchNumber)] = ciphertext.id();
-    sentEndPositions[getLeadIndex(batchNumber)] = sentBytes;
+    sentAhead.addLong(batchNumber);
+    sentAhead.addLong(ciphertext.id());
+    sentAhead.addLong(sentBytes);
     flush();
     return true;
   }
@@ -102,8 +103,8 @@ final class FeedWriter {
   /** Queues a key, after its ciphertext unless that was sent ahead; false if the socket is full. */
   boolean writeBatch(SpoolEntry entry, long marketTimeNs, int compensationNs, boolean isModelOnly) {
     Ciphertext ciphertext = entry.requireCiphertext();
-    int leadIndex = getLeadIndex(entry.batchNumber());
-    boolean wasSentAhead = ciphertext.id() != 0 && sentIds[leadIndex] == ciphertext.id();
+    long endPosition = takeEndPosition(entry.batchNumber(), ciphertext.id());
+    boolean wasSentAhead = endPosition > 0;
     if (data == null
         || control.isClosed()
         || !(wasSentAhead || writeCiphertext(entry.batchNumber(), ciphertext))) {
@@ -111,8 +112,7 @@ final class FeedWriter {
     }
     KeyEncoder message = encodeKey(entry.requireKey(), marketTimeNs, compensationNs);
     message.flags().modelOnly(isModelOnly);
-    boolean isBehindData =
-        wasSentAhead && sentBytes - sentEndPositions[leadIndex] > MAX_LENGTH_BEFORE_KEY;
+    boolean isBehindData = wasSentAhead && sentBytes - endPosition > MAX_LENGTH_BEFORE_KEY;
     if (!isBehindData || !control.send(message.buffer(), 0, message.limit())) {
       writeSealed(data, message);
     }
@@ -265,7 +265,16 @@ final class FeedWriter {
     connection.send(sealed, 0, sealed.capacity());
   }
 
-  private static int getLeadIndex(long batchNumber) {
-    return (int) batchNumber & (MAX_LEAD_COUNT - 1);
+  /** Returns {@link #sentBytes} after the ciphertext, or 0 if it was not sent ahead. */
+  private long takeEndPosition(long batchNumber, long ciphertextId) {
+    while (!sentAhead.isEmpty() && sentAhead.peekLong() <= batchNumber) {
+      sentAhead.pollLong();
+      long sentId = sentAhead.pollLong();
+      long endPosition = sentAhead.pollLong();
+      if (ciphertextId != 0 && sentId == ciphertextId) {
+        return endPosition;
+      }
+    }
+    return 0;
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.time.VerifiedClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +17,10 @@ final class KeyReleaser {
   /** The thread polls instead of sleeping when a key is due within this time. */
   static final long POLLING_LEAD_NS = 200_000;
 
-  private static final int MAX_PLAN_COUNT = FeedWriter.MAX_LEAD_COUNT / 4;
-
   private final WorkerContext context;
   private final ReleaseSettings settings;
   private final MarketClock marketClock;
+  private final VerifiedClock verifiedClock;
   private final Spool spool;
   private final List<ParticipantSession> sessions;
   private final SendCapacity capacity;
@@ -35,6 +35,10 @@ final class KeyReleaser {
   /** The first batch whose send window is not known to have ended. */
   private long nextUnreleasedBatchNumber = 1;
 
+  /** The part of market time that may be a jump of this host's clock, and makes no key due. */
+  private long unverifiedNs;
+
+  private long lastCommitTimeNs;
   private boolean isBusy;
 
   KeyReleaser(
@@ -48,6 +52,7 @@ final class KeyReleaser {
     this.capacity = capacity;
     settings = context.node.settings();
     marketClock = context.node.marketClock();
+    verifiedClock = new VerifiedClock(marketClock);
     data = new DataSender(context.node, spool, sessions, capacity);
   }
 
@@ -71,7 +76,9 @@ final class KeyReleaser {
   }
 
   int doWork() {
-    long nowNs = marketClock.getTimeNs();
+    TreeKeyDecoder lastKey = spool.getKey(spool.getLastKeyBatchNumber());
+    lastCommitTimeNs = lastKey == null ? 0 : lastKey.commitTimeNs();
+    long nowNs = readTimeNs();
     isBusy = false;
     if (!plans.isEmpty()
         && !plans.getFirst().hasStarted()
@@ -86,16 +93,23 @@ final class KeyReleaser {
       SendPlan plan = sparePlans.isEmpty() ? new SendPlan() : sparePlans.removeLast();
       plan.preparePlan(entry, sessions, spool.getReleasedBatchNumber());
       plans.add(plan);
-      nowNs = marketClock.getTimeNs();
+      nowNs = readTimeNs();
     }
     advanceReleasePosition(nowNs);
     return plans.isEmpty() ? data.sendNext(nextBatchNumber, Long.MAX_VALUE) : sendDueKeys(nowNs);
   }
 
+  /** Returns market time, and updates {@link #unverifiedNs}. */
+  private long readTimeNs() {
+    long nowNs = marketClock.getTimeNs();
+    unverifiedNs = verifiedClock.updateOmittedNs(nowNs, lastCommitTimeNs);
+    return nowNs;
+  }
+
   /** Returns the next batch if its first key can be due before the next planned key. */
   private @Nullable SpoolEntry findOverlappingEntry() {
     SpoolEntry entry = spool.getCompleteEntry(nextBatchNumber);
-    if (entry == null || plans.size() == MAX_PLAN_COUNT || !marketClock.isSynchronized()) {
+    if (entry == null || !marketClock.isSynchronized()) {
       return null;
     }
     TreeKeyDecoder key = entry.requireKey();
@@ -148,14 +162,14 @@ final class KeyReleaser {
       long batchNumber = first.getKey().batchNumber();
       boolean isImmediate = settings.trustedHold() || batchNumber <= spool.getLeaderBatchNumber();
       SendPlan plan = isImmediate ? first : selectEarliestPlan();
-      long waitNs = plan.getKey().releaseTimeNs() + getNextOffsetNs(plan) - nowNs;
+      long waitNs = plan.getKey().releaseTimeNs() + getNextOffsetNs(plan) - (nowNs - unverifiedNs);
       if (waitNs > 0 && !isImmediate) {
         // Overlapping plans may never all end, so other work runs after each one.
         isBusy = first.hasStarted() && workCount == 0;
         return workCount + data.sendNext(batchNumber, waitNs) + (waitNs < POLLING_LEAD_NS ? 1 : 0);
       }
       if (plan.sendNextKey(nowNs)) {
-        long endNs = marketClock.getTimeNs();
+        long endNs = readTimeNs();
         capacity.recordKey(endNs - nowNs);
         nowNs = endNs;
       }
@@ -209,7 +223,7 @@ final class KeyReleaser {
     while (nextUnreleasedBatchNumber < endBatchNumber && marketClock.isSynchronized()) {
       TreeKeyDecoder key = spool.getKey(nextUnreleasedBatchNumber);
       if (key != null) {
-        if (nowNs - marketClock.getBoundNs() < getWindowEndNs(key)) {
+        if (nowNs - unverifiedNs - marketClock.getBoundNs() < getWindowEndNs(key)) {
           return;
         }
         if (!isOverdue(key, nowNs)) {

@@ -116,7 +116,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
 
   /** Returns the handler of a connection from an authenticated ingress. */
   public ConnectionHandler acceptSource(Connection connection) {
-    return new SourceHandler(new SourceLink(connection));
+    return new SourceHandler(new SourceLink(connection, services.marketClock()));
   }
 
   @Override

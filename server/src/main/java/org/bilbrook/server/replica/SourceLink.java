@@ -16,6 +16,7 @@ import org.bilbrook.protocol.sbe.sequencer.SessionClosedEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceAcceptedEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceStatusEncoder;
+import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
 
 /** Encodes a replica's messages to one source. A source that stops reading is disconnected. */
@@ -29,6 +30,7 @@ final class SourceLink {
   private static final int MAX_QUEUED_BYTES = 64 * 1024 * 1024;
 
   private final Connection connection;
+  private final MarketClock marketClock;
   private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
   private final ExpandableArrayBuffer outcomes = new ExpandableArrayBuffer();
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -48,8 +50,9 @@ final class SourceLink {
   private long roundTripNs;
   private int requiredFrameIntervalNs;
 
-  SourceLink(Connection connection) {
+  SourceLink(Connection connection, MarketClock marketClock) {
     this.connection = connection;
+    this.marketClock = marketClock;
     connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
   }
 
@@ -200,6 +203,7 @@ final class SourceLink {
           .resolvedFragmentNumber(resolvedFragmentNumber)
           .commitIndex(commitIndex)
           .commitHorizonNs(commitHorizonNs)
+          .sendTimeNs(marketClock.getTimeNs() - marketClock.getBoundNs())
           .horizonNs(horizonNs);
       sendMessage(outcomes, outcomesLength);
       outcomesLength = OUTCOMES_HEADER_LENGTH;

@@ -148,6 +148,27 @@ class EarlyKnowledgeTest {
     assertTrue(leadNs <= tree.settings.spreadTargetNs() / 4, "lead " + leadNs);
   }
 
+  /** A limit in principle: no clock on the batch's path contradicts the jump. */
+  @ParameterizedTest
+  @ValueSource(longs = {500_000, 1_000_000, 50_000_000})
+  void jumpWithoutWitnessAdvancesReleaseByAtMostItsSizeAndNotBeforeCommit(long jumpNs) {
+    raw.openFeed(relayPorts.getFirmPort(0));
+    long commitTimeNs = tree.getMarketTimeNs();
+    tree.commitBatch(tree.proposeBatch());
+    tree.simulation.runFor(2 * PATH_DELAY_NS);
+    tree.marketClock.advanceTo(tree.getMarketTimeNs() + jumpNs);
+
+    tree.simulation.runUntil(() -> tree.leader.getReleasedBatchNumber() == 201, SECOND_NS);
+    long acknowledgementTimeNs = tree.getMarketTimeNs();
+    tree.simulation.runFor(10 * MILLISECOND_NS);
+
+    long firstTimeNs = Math.min(acknowledgementTimeNs, raw.keyTimesNs.get(201L)) - jumpNs;
+    long releaseTimeNs = honest.getDelivery(201).releaseTimeNs();
+    assertTrue(
+        firstTimeNs >= Math.max(releaseTimeNs - jumpNs, commitTimeNs),
+        "leadNs " + (releaseTimeNs - firstTimeNs));
+  }
+
   @Test
   void catchingUpNeverPrecedesTheRelease() {
     for (int i = 0; i < 100; i++) {

@@ -11,7 +11,6 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One relay that the leader feeds directly, in a market that never pauses. */
 class SustainedReleaseTest {
   private static final long DISTANT_DELAY_NS = 900_000;
+  private static final long NEAR_DELAY_NS = 25_000;
+  private static final long TICK_NS = 25_000;
 
   private SimulatedTree tree;
 
@@ -55,15 +56,49 @@ class SustainedReleaseTest {
     tree.assertPromisesHold();
   }
 
+  /** A delay near the largest {@code max_path_compensation} spans 80 batches. */
+  @ParameterizedTest
+  @ValueSource(ints = {32, 4096})
+  void compensatesPathThatSpansManyBatches(int payloadLength, @TempDir Path directory)
+      throws IOException {
+    long delayNs = 40 * MILLISECOND_NS;
+    LocalTopology topology =
+        LocalTopology.createDefault()
+            .withRelays(1, 1)
+            .withSetting("release.spread_target", "\"100ms\"")
+            .withSetting("release.max_path_compensation", "\"50ms\"");
+    tree = new SimulatedTree(1, directory, topology, "64MiB");
+    tree.payloadLength = payloadLength;
+    tree.simulation.setSocketBufferLength(8 << 20);
+    delayFirstParticipant(delayNs);
+    tree.addLiveParticipants(2);
+    tree.updateFirm(0, delayNs, false);
+    tree.simulation.runFor(600 * MILLISECOND_NS);
+    runFrequentBatches(300);
+    tree.simulation.runFor(200 * MILLISECOND_NS);
+
+    LongStream.rangeClosed(1, 300).forEach(this::assertDeliveredTogether);
+    tree.assertPromisesHold();
+  }
+
+  /** A limit in principle: a near firm that delays its packets looks the same. */
   @Test
-  @ExpectedFailure("journal/bug-distant-firms-are-later.md")
-  void compensatesFirmBeyondMedianDelay() {
-    delayFirstParticipant();
+  void firmBeyondMedianDelayIsLaterByAtMostItsExcessUntilItIsPinned() {
+    delayFirstParticipant(DISTANT_DELAY_NS);
     tree.addLiveParticipants(3);
     tree.runBatches(500);
     tree.awaitLive();
+    for (long batchNumber = 1; batchNumber <= 500; batchNumber++) {
+      long lagNs = measureDistantLagNs(batchNumber);
+      assertTrue(lagNs <= DISTANT_DELAY_NS - NEAR_DELAY_NS + 2 * TICK_NS, "lagNs " + lagNs);
+    }
 
-    assertDeliveredTogether(500);
+    tree.updateFirm(0, DISTANT_DELAY_NS, false);
+    tree.simulation.runFor(600 * MILLISECOND_NS);
+    tree.runBatches(100);
+    tree.awaitLive();
+    LongStream.rangeClosed(501, 600).forEach(this::assertDeliveredTogether);
+    tree.assertPromisesHold();
   }
 
   @Test
@@ -146,17 +181,17 @@ class SustainedReleaseTest {
   }
 
   private void addNearAndDistantParticipants() {
-    delayFirstParticipant();
+    delayFirstParticipant(DISTANT_DELAY_NS);
     tree.addLiveParticipants(2);
     tree.updateFirm(0, DISTANT_DELAY_NS, false);
     tree.simulation.runFor(600 * MILLISECOND_NS);
   }
 
-  private void delayFirstParticipant() {
-    tree.simulation.setTickNs(25_000);
-    tree.simulation.setDelay(25_000, 0);
-    tree.simulation.setDelay("relay-1", "participant-0", DISTANT_DELAY_NS, 0);
-    tree.simulation.setDelay("participant-0", "relay-1", DISTANT_DELAY_NS, 0);
+  private void delayFirstParticipant(long delayNs) {
+    tree.simulation.setTickNs(TICK_NS);
+    tree.simulation.setDelay(NEAR_DELAY_NS, 0);
+    tree.simulation.setDelay("relay-1", "participant-0", delayNs, 0);
+    tree.simulation.setDelay("participant-0", "relay-1", delayNs, 0);
   }
 
   private void runFrequentBatches(int batchCount) {
@@ -167,8 +202,11 @@ class SustainedReleaseTest {
   }
 
   private void assertDeliveredTogether(long batchNumber) {
-    long distantTimeNs = tree.participants.get(0).getDelivery(batchNumber).timeNs();
-    long nearTimeNs = tree.participants.get(1).getDelivery(batchNumber).timeNs();
-    assertEquals(0, (double) (distantTimeNs - nearTimeNs), 150_000);
+    assertEquals(0, (double) measureDistantLagNs(batchNumber), 150_000, "batch " + batchNumber);
+  }
+
+  private long measureDistantLagNs(long batchNumber) {
+    return tree.participants.get(0).getDelivery(batchNumber).timeNs()
+        - tree.participants.get(1).getDelivery(batchNumber).timeNs();
   }
 }

@@ -11,6 +11,7 @@ import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
+import org.bilbrook.server.node.time.HostMarketClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +28,7 @@ class IngressHealthTest {
   void addSources() {
     for (int sourceId = 0; sourceId < SOURCE_COUNT; sourceId++) {
       var source = new Source(sourceId);
-      source.link = new SourceLink(new DiscardingConnection());
+      source.link = new SourceLink(new DiscardingConnection(), new HostMarketClock(() -> 0, 0));
       sources.add(source);
       health.addSource(source, "ingress-" + sourceId / 2);
     }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,15 +48,24 @@ class LostMarketTimeTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-good-clocks-refused-as-out-of-range.md")
-  void refusesNoClockBeforeIngressDetectsLargeJump() {
-    stepIngressClock(-50);
+  @ParameterizedTest
+  @ValueSource(longs = {-50, -8, 8, 50})
+  void refusesNoClockBeforeIngressDetectsLargeJump(long stepMs) {
+    stepIngressClock(stepMs);
     run.runForMs(200);
 
     for (GatewayHost gateway : run.cluster.gateways) {
       assertFalse(gateway.wasClockFaulted(), gateway.describeState());
     }
+  }
+
+  @Test
+  void refusesWrongClockAsOutOfRangeOnceMarketTimeIsVerified() {
+    GatewayHost gateway = run.cluster.gateways.get(1);
+    gateway.setClockOffsetNs(50 * MILLISECOND_NS);
+    run.runForMs(100);
+
+    assertEquals(RefusalReason.CLOCK_OUT_OF_RANGE, gateway.getLastRefusalReason());
   }
 
   @Test
@@ -85,13 +93,58 @@ class LostMarketTimeTest {
     run.assertTrading();
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-leader-clock-jump.md")
-  void nothingPrecedesReleaseTimeFromJumpedClock() {
-    run.findLeader().stepMonotonicClock(2000 * MILLISECOND_NS);
+  @ParameterizedTest
+  @ValueSource(longs = {3, 28, 600, 2000, 60_000})
+  void nothingPrecedesReleaseTimeFromJumpedClock(long stepMs) {
+    run.findLeader().stepMonotonicClock(stepMs * MILLISECOND_NS);
     run.runForMs(1000);
 
     run.assertPromisesKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {300, 900, 1600})
+  void nothingPrecedesReleaseTimeAfterJumpThatResemblesSleep(long stepUs) {
+    runUntilNextCommit();
+    run.findLeader().stepMonotonicClock(stepUs * 1000);
+    run.runForMs(200);
+
+    run.assertPromisesKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3, 50, 2000})
+  void relayReleasesNothingByJumpedClock(long stepMs) {
+    // The release times then wait for relay-2, and relay-1 holds each key for longer.
+    for (ReplicaHost replica : run.cluster.replicas) {
+      run.simulation.setDelay(replica.name, "relay-2", 1_500_000, 0);
+    }
+    run.runForMs(1000);
+    runUntilNextCommit();
+    stepNodeClock("relay-1", stepMs * MILLISECOND_NS);
+    run.runForMs(200);
+
+    run.assertPromisesKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-50_000, -3000, -900, 900, 3000, 50_000})
+  void declaredBoundsHoldAcrossJumpOfIngressClock(long stepUs) {
+    // Without a report, only the causal bracket bounds an order's time.
+    run.cluster.gateways.forEach(GatewayHost::stopReportingBound);
+    run.runForMs(100);
+    stepNodeClock("ingress-1", stepUs * 1000);
+    run.runForMs(200);
+
+    run.cluster.checker.verifyDeclaredBounds();
+    run.assertPromisesKept();
+  }
+
+  private void runUntilNextCommit() {
+    long lastSequence = run.cluster.checker.getLastSequence();
+    while (run.cluster.checker.getLastSequence() == lastSequence) {
+      run.runStep();
+    }
   }
 
   private List<Long> listAcknowledgedTimesNs() {
@@ -99,8 +152,12 @@ class LostMarketTimeTest {
   }
 
   private void stepIngressClock(long stepMs) {
+    stepNodeClock("ingress-1", stepMs * MILLISECOND_NS);
+  }
+
+  private void stepNodeClock(String nodeName, long stepNs) {
     run.cluster.services.stream()
-        .filter(node -> node.name.equals("ingress-1"))
-        .forEach(node -> node.stepMonotonicClock(stepMs * MILLISECOND_NS));
+        .filter(node -> node.name.equals(nodeName))
+        .forEach(node -> node.stepMonotonicClock(stepNs));
   }
 }

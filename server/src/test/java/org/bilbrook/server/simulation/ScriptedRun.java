@@ -41,9 +41,13 @@ final class ScriptedRun {
   void runForMs(long durationMs) {
     long endNs = simulation.getTimeNs() + durationMs * MILLISECOND_NS;
     while (simulation.getTimeNs() < endNs) {
-      simulation.runStep();
-      simulation.advanceTime(STEP_NS);
+      runStep();
     }
+  }
+
+  void runStep() {
+    simulation.runStep();
+    simulation.advanceTime(STEP_NS);
   }
 
   /**

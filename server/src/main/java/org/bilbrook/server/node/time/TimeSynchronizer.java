@@ -266,8 +266,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
   }
 
   /** Of two middle values, the one nearer to {@code preferredTimeNs} is the median. */
-  private static @Nullable PeerView selectReference(
-      List<PeerView> candidates, long preferredTimeNs) {
+  private @Nullable PeerView selectReference(List<PeerView> candidates, long preferredTimeNs) {
     if (candidates.isEmpty()) {
       return null;
     }
@@ -281,10 +280,21 @@ public final class TimeSynchronizer implements ScheduledAgent {
             : upper;
     return candidates.stream()
         .filter(it -> isInAgreement(it, median.getMarketTimeNs(), median.boundNs()))
+        .filter(it -> candidates.size() <= 2 || !isOutvoted(it, median))
         .min(
             Comparator.comparing((PeerView it) -> it.time().isDoubtful())
                 .thenComparing(it -> !it.time().isReference()))
         .orElse(median);
+  }
+
+  /**
+   * Returns whether {@code replica} as the reference would make a majority doubtful, as after a
+   * small jump of its clock. The current reference decides that alone, so that there are never two.
+   */
+  private boolean isOutvoted(PeerView replica, PeerView median) {
+    return (replica.index() == ownIndex || !replica.time().isReference())
+        && Math.abs(replica.getMarketTimeNs() - median.getMarketTimeNs())
+            > MAX_KNOWN_ERROR_NS + replica.boundNs() + median.boundNs();
   }
 
   private static boolean isInAgreement(PeerView replica, long timeNs, long boundNs) {
@@ -375,9 +385,18 @@ public final class TimeSynchronizer implements ScheduledAgent {
     long ownTimeNs = mapping.toMarketTimeNs(nowNs);
     ReferenceEstimate estimate = estimateReference(reference, peers, ownTimeNs);
     long targetNs = ownTimeNs + estimate.offsetNs();
-    boolean isFar = !isWithinTolerance(estimate.offsetNs(), estimate.boundNs());
-    boolean mayStep =
-        !clock.isSynchronized() || hasMajority || reference.time().stepFloorNs() > stepFloorNs;
+    boolean hasWideLinks = checkLinkBounds(peers);
+    boolean hasNewFloor = reference.time().stepFloorNs() > stepFloorNs;
+    // The middle of a wide bound moves by half of any delay that ends in one direction, and is no
+    // better than this node's time. Only the error beyond the bound is proven.
+    long correctionNs = estimate.offsetNs();
+    if (hasWideLinks && clock.isSynchronized() && !hasNewFloor) {
+      correctionNs -= Math.clamp(correctionNs, -estimate.boundNs(), estimate.boundNs());
+    }
+    boolean isFar =
+        Math.abs(correctionNs) > AGREEMENT_NS
+            && !isWithinTolerance(estimate.offsetNs(), estimate.boundNs());
+    boolean mayStep = !clock.isSynchronized() || hasMajority || hasNewFloor;
     if (reference.isKernelShared() && (mayStep || !isFar)) {
       clock.setMapping(reference.time().mapping());
     } else if (!clock.isInitialized() || (mayStep && isFar)) {
@@ -385,9 +404,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
     } else {
       double approachRate =
           Math.clamp(
-              estimate.offsetNs() / APPROACH_TIME_CONSTANT_NS,
-              -MAX_APPROACH_RATE,
-              MAX_APPROACH_RATE);
+              correctionNs / APPROACH_TIME_CONSTANT_NS, -MAX_APPROACH_RATE, MAX_APPROACH_RATE);
       clock.setMapping(mapping.withSlew(nowNs, estimate.slew() + approachRate));
     }
     stepFloorNs = reference.time().stepFloorNs();
@@ -399,7 +416,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
     long knownErrorNs = Math.abs(targetNs - clock.toMarketTimeNs(nowNs)) + leadNs;
     clock.setQuality(
         leadNs <= AGREEMENT_NS,
-        checkLinkBounds(peers) || knownErrorNs > MAX_KNOWN_ERROR_NS,
+        hasWideLinks || knownErrorNs > MAX_KNOWN_ERROR_NS,
         estimate.boundNs() + knownErrorNs);
   }
 

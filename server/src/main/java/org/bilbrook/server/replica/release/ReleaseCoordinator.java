@@ -18,6 +18,7 @@ import org.bilbrook.server.node.release.StripeLayout;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.time.VerifiedClock;
 
 /**
  * The root of the relay tree, on a replica's release thread: encrypts proposed batches, sends each
@@ -32,6 +33,9 @@ final class ReleaseCoordinator {
     final TreeKeyEncoder encoder = new FeedCodec().startMessage(new TreeKeyEncoder());
     final TreeKeyDecoder decoder =
         new TreeKeyDecoder().wrapAndApplyHeader(encoder.buffer(), 0, new MessageHeaderDecoder());
+
+    /** The time of {@link VerifiedClock} when this thread took the proposal. */
+    long verifiedTimeNs;
   }
 
   /** A ciphertext identifier is the term followed by this many bits of a counter. */
@@ -114,6 +118,7 @@ final class ReleaseCoordinator {
 
   void onProposed(long proposeTimeNs, ExpandableArrayBuffer batch, int length) {
     Proposal proposal = proposals.addLast();
+    proposal.verifiedTimeNs = verifiedClock.pollTimeNs();
     proposal
         .encoder
         .epoch(epoch)
@@ -135,7 +140,10 @@ final class ReleaseCoordinator {
     if (proposal != null && proposal.decoder.batchNumber() == batchNumber) {
       releaseTimeNs =
           schedule.selectReleaseTimeNs(
-              proposal.decoder.proposeTimeNs(), commitTimeNs, proposal.decoder.fullLength());
+              proposal.decoder.proposeTimeNs(),
+              commitTimeNs,
+              Math.max(proposal.verifiedTimeNs, marketClock.getVerifiedTimeNs()),
+              proposal.decoder.fullLength());
       TreeKeyEncoder key = proposals.removeFirst().encoder;
       key.logIndex(logIndex)
           .commitTimeNs(commitTimeNs)
@@ -145,7 +153,7 @@ final class ReleaseCoordinator {
       children.broadcastMessage(key.buffer(), key.limit());
     } else {
       // A batch that overflowed the queue to this thread has no key, and relays fetch it.
-      releaseTimeNs = schedule.selectReleaseTimeNs(commitTimeNs, commitTimeNs, 0);
+      releaseTimeNs = schedule.selectReleaseTimeNs(commitTimeNs, commitTimeNs, commitTimeNs, 0);
     }
     // After the whole window, so that an acknowledgement does not precede anyone's feed.
     addPendingRelease(

@@ -41,8 +41,12 @@ final class ReleaseSchedule {
    * Returns the release time of the next batch: when both its key and its ciphertext should have
    * reached every edge, and the previous batch's keys have left. The cap relative to the proposal
    * is what lets a new leader outwait every key of its predecessors, however long those paused.
+   *
+   * @param verifiedTimeNs the cap starts no later than this, since {@code proposeTimeNs} can
+   *     include a jump of this host's clock
    */
-  long selectReleaseTimeNs(long proposeTimeNs, long commitTimeNs, int batchLength) {
+  long selectReleaseTimeNs(
+      long proposeTimeNs, long commitTimeNs, long verifiedTimeNs, int batchLength) {
     long maxTreeDelayNs = settings.getMaxTreeDelayNs();
     meanBatchLength += LENGTH_WEIGHT * (batchLength - meanBatchLength);
     long roundCostNs = Math.min(computeRoundCostNs(batchLength), maxTreeDelayNs);
@@ -60,7 +64,7 @@ final class ReleaseSchedule {
     long releaseTimeNs =
         Math.min(
             Math.max(readyTimeNs + timing.pathCompensationNs(), earliestReleaseTimeNs),
-            proposeTimeNs + settings.maxReleaseDelayNs());
+            Math.min(proposeTimeNs, verifiedTimeNs) + settings.maxReleaseDelayNs());
     lastReleaseTimeNs = releaseTimeNs;
     postponeUntil(releaseTimeNs + getSendWindowNs());
     return releaseTimeNs;

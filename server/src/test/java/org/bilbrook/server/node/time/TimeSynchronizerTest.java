@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
@@ -227,7 +227,6 @@ class TimeSynchronizerTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-end-of-link-delay-loses-market-time.md")
   void endOfInboundDelayBeforeOutboundDelayKeepsNodeSynchronized() {
     startNodes();
     Node node = nodes.get(3);
@@ -245,6 +244,139 @@ class TimeSynchronizerTest {
         assertTrue(node.isSynchronized(), "phaseMs " + phaseMs + ", elapsedMs " + elapsedMs);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10000, true, 500",
+    "10000, false, 500",
+    "20000, true, 30",
+    "20000, false, 10000",
+    "4000, true, 10000",
+    "4000, false, 10000"
+  })
+  void delayThatEndsInOneDirectionFirstMovesNoClock(
+      long delayUs, boolean isOutboundFirst, long intervalMs) {
+    startNodes();
+    Node node = restartBehindDelay(3, delayUs, delayUs);
+    delayLinks(node.index, isOutboundFirst ? 0 : delayUs, isOutboundFirst ? delayUs : 0, 0);
+
+    for (int elapsedMs = 0; elapsedMs < intervalMs + 1000; elapsedMs++) {
+      if (elapsedMs == intervalMs) {
+        delayLinks(node.index, 0, 0, 0);
+      }
+      simulation.runFor(MILLISECOND_NS);
+      long errorNs = node.getErrorNs() - nodes.getFirst().getErrorNs();
+      assertTrue(node.isSynchronized(), "elapsedMs " + elapsedMs);
+      assertEquals(0, (double) errorNs, 100_000, "elapsedMs " + elapsedMs);
+    }
+    assertFalse(node.clock.isDoubtful());
+  }
+
+  /** A limit in principle: the node cannot know the asymmetry until the delay ends. */
+  @ParameterizedTest
+  @CsvSource({"20000, 0", "12000, 8000", "0, 20000"})
+  void endOfAsymmetricDelayPausesNodeForAtMostItsError(long outboundUs, long inboundUs) {
+    startNodes();
+    Node node = restartBehindDelay(3, outboundUs, inboundUs);
+    assertTrue(node.clock.isDoubtful());
+    delayLinks(node.index, 0, 0, 0);
+
+    long unsynchronizedMs = 0;
+    for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs++) {
+      simulation.runFor(MILLISECOND_NS);
+      unsynchronizedMs += node.isSynchronized() ? 0 : 1;
+      assertEquals(0, measureBoundExcessNs(), "elapsedMs " + elapsedMs);
+    }
+    // The node notices the end of its pause at an update, and those are 10 to 15 ms apart.
+    long maxPauseMs = outboundUs > inboundUs ? (outboundUs - inboundUs) / 2000 + 15 : 0;
+    assertTrue(unsynchronizedMs <= maxPauseMs, "unsynchronizedMs " + unsynchronizedMs);
+    assertFalse(node.clock.isDoubtful());
+  }
+
+  /** Declared bounds rely on this: two nodes differ by at most the sum of their bounds. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void boundsHoldOnOneSidedLinksThroughLossOfEachReplica(long seed) {
+    var random = new SplittableRandom(seed);
+    for (int first = 0; first < NODE_COUNT; first++) {
+      for (int second = first + 1; second < NODE_COUNT; second++) {
+        long delayNs = random.nextLong(100_000, 400_000);
+        boolean isForward = random.nextBoolean();
+        simulation.setDelay("node" + first, "node" + second, isForward ? delayNs : 0, 0);
+        simulation.setDelay("node" + second, "node" + first, isForward ? 0 : delayNs, 0);
+      }
+    }
+    startNodes();
+
+    for (Node replica : nodes.subList(0, REPLICA_COUNT)) {
+      replica.network.close();
+      for (int elapsedMs = 0; elapsedMs < 2000; elapsedMs++) {
+        simulation.runFor(MILLISECOND_NS);
+        assertEquals(
+            0, measureBoundExcessNs(), "replica " + replica.index + ", elapsedMs " + elapsedMs);
+      }
+    }
+  }
+
+  /** A limit in principle: only a later probe shows a jump. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, -50000",
+    "3, -3000",
+    "3, -1100",
+    "3, -120",
+    "3, 60",
+    "3, 120",
+    "3, 1100",
+    "3, 50000",
+    "0, -50000",
+    "0, -900",
+    "0, -120",
+    "0, 120",
+    "0, 360",
+    "0, 420",
+    "0, 480",
+    "0, 900",
+    "0, 1100",
+    "0, 3000"
+  })
+  void jumpExceedsBoundsByAtMostItsSizeUntilProbesShowIt(int index, long jumpUs) {
+    startNodes();
+    Node node = nodes.get(index);
+    // If the reference jumps, its successor's bound falls to 0.
+    long maxExcessNs = Math.abs(jumpUs) * 1000 + (index == 0 ? nodes.get(1).clock.getBoundNs() : 0);
+    // A monotonic clock loses time only by standing still while its host is paused.
+    node.network.setPaused(true);
+    simulation.runFor(Math.max(0, -jumpUs) * 1000);
+    node.originNs += jumpUs * 1000;
+    node.network.setPaused(false);
+
+    // A jump within the links' one-way delay, 200 us here, shows only in a block's minima, and
+    // so can the need for another reference.
+    long maxDurationMs = Math.abs(jumpUs) > (index == 0 ? 1500 : 200) ? 30 : 250;
+    for (int elapsedMs = 1; elapsedMs <= 3000; elapsedMs++) {
+      simulation.runFor(MILLISECOND_NS);
+      long excessNs = measureBoundExcessNs();
+      assertTrue(
+          excessNs <= (elapsedMs < maxDurationMs ? maxExcessNs : 0),
+          "excessNs " + excessNs + ", elapsedMs " + elapsedMs);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-900, 700, 1100})
+  void smallJumpOfReferenceMovesNoOtherNode(long jumpUs) {
+    startNodes();
+    Node node = nodes.get(3);
+    long errorNs = node.getErrorNs();
+    nodes.getFirst().originNs += jumpUs * 1000;
+    simulation.runFor(300 * MILLISECOND_NS);
+    nodes.forEach(it -> assertEquals(it.index == 0, it.clock.isDoubtful(), "node " + it.index));
+
+    simulation.runFor(8 * SECOND_NS);
+    assertEquals((double) errorNs, (double) node.getErrorNs(), 50_000);
+    assertAllAgree(50_000);
   }
 
   @Test
@@ -605,6 +737,28 @@ class TimeSynchronizerTest {
     for (Node node : nodes) {
       assertEquals(0, (double) node.getErrorNs(), (double) toleranceNs, "node " + node.index);
     }
+  }
+
+  private Node restartBehindDelay(int index, long outboundUs, long inboundUs) {
+    Node node = nodes.get(index);
+    node.network.close();
+    delayLinks(index, outboundUs, inboundUs, 0);
+    node.start();
+    simulation.runFor(3 * SECOND_NS);
+    return node;
+  }
+
+  /** Returns by how much two synchronized nodes differ beyond the sum of their bounds, or 0. */
+  private long measureBoundExcessNs() {
+    long maxLowerLimitNs = Long.MIN_VALUE;
+    long minUpperLimitNs = Long.MAX_VALUE;
+    for (Node node : nodes) {
+      if (node.isSynchronized()) {
+        maxLowerLimitNs = Math.max(maxLowerLimitNs, node.getErrorNs() - node.clock.getBoundNs());
+        minUpperLimitNs = Math.min(minUpperLimitNs, node.getErrorNs() + node.clock.getBoundNs());
+      }
+    }
+    return Math.max(0, maxLowerLimitNs - minUpperLimitNs);
   }
 
   private void shareKernel() {

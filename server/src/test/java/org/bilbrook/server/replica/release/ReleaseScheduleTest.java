@@ -28,14 +28,16 @@ class ReleaseScheduleTest {
     long commitTimeNs = START_NS + 5_000_000;
 
     assertEquals(
-        commitTimeNs + KEY_DELAY_NS, schedule.selectReleaseTimeNs(START_NS, commitTimeNs, 0));
+        commitTimeNs + KEY_DELAY_NS,
+        schedule.selectReleaseTimeNs(START_NS, commitTimeNs, commitTimeNs, 0));
   }
 
   @Test
   void allowsLongerRoundForLongerBatch() {
-    long shortDelayNs = schedule.selectReleaseTimeNs(START_NS, START_NS, 64 << 10) - START_NS;
+    long shortDelayNs =
+        schedule.selectReleaseTimeNs(START_NS, START_NS, START_NS, 64 << 10) - START_NS;
     long laterNs = 2 * START_NS;
-    long longDelayNs = schedule.selectReleaseTimeNs(laterNs, laterNs, 192 << 10) - laterNs;
+    long longDelayNs = schedule.selectReleaseTimeNs(laterNs, laterNs, laterNs, 192 << 10) - laterNs;
 
     assertEquals(2 * (shortDelayNs - DATA_DELAY_NS), longDelayNs - DATA_DELAY_NS);
   }
@@ -50,22 +52,22 @@ class ReleaseScheduleTest {
   void needsNoRoundForBatchThatGoesWithItsKey() {
     assertEquals(
         START_NS + DATA_DELAY_NS,
-        schedule.selectReleaseTimeNs(START_NS, START_NS, FeedCodec.MAX_INLINE_LENGTH));
+        schedule.selectReleaseTimeNs(START_NS, START_NS, START_NS, FeedCodec.MAX_INLINE_LENGTH));
   }
 
   private long measureIntervalNs(int batchLength) {
     for (int i = 0; i < 2000; i++) {
-      schedule.selectReleaseTimeNs(START_NS, START_NS, batchLength);
+      schedule.selectReleaseTimeNs(START_NS, START_NS, START_NS, batchLength);
     }
     return schedule.getMinBatchIntervalNs();
   }
 
   @Test
   void leavesRoomForRoundBetweenWindows() {
-    long firstNs = schedule.selectReleaseTimeNs(START_NS, START_NS, 64 << 10);
+    long firstNs = schedule.selectReleaseTimeNs(START_NS, START_NS, START_NS, 64 << 10);
 
     assertEquals(
         firstNs + WINDOW_NS + 2 * ROUND_NS,
-        schedule.selectReleaseTimeNs(firstNs, firstNs, 64 << 10));
+        schedule.selectReleaseTimeNs(firstNs, firstNs, firstNs, 64 << 10));
   }
 }

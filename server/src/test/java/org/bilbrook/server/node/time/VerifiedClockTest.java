@@ -1,9 +1,7 @@
-package org.bilbrook.server.replica.release;
+package org.bilbrook.server.node.time;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.bilbrook.server.node.time.MarketClock;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,16 +65,27 @@ class VerifiedClockTest {
   @Test
   void omitsGapUntilItIsVerified() {
     assertEquals(START_NS, pollAfter(50 * MILLISECOND_NS));
-    assertEquals(START_NS, pollAfter(MILLISECOND_NS));
+    assertEquals(START_NS + MILLISECOND_NS, pollAfter(MILLISECOND_NS));
 
     marketClock.verifiedTimeNs = marketClock.timeNs;
     assertEquals(START_NS + 52 * MILLISECOND_NS, pollAfter(MILLISECOND_NS));
   }
 
   @Test
-  @ExpectedFailure("journal/bug-leader-clock-jump.md")
-  void omitsJumpBelowTwoMilliseconds() {
-    assertEquals(START_NS, pollAfter(1_500_000));
+  void followsVerifiedTimeWhileEveryReadingEndsGap() {
+    for (int count = 0; count < 5; count++) {
+      marketClock.verifiedTimeNs = marketClock.timeNs;
+      assertEquals(marketClock.verifiedTimeNs, pollAfter(3 * MILLISECOND_NS));
+    }
+  }
+
+  @Test
+  void remoteTimeLimitsGapAndRecentOneVerifiesIt() {
+    long readingNs = START_NS + 50 * MILLISECOND_NS;
+
+    assertEquals(50 * MILLISECOND_NS, clock.updateOmittedNs(readingNs, START_NS - MILLISECOND_NS));
+    assertEquals(49 * MILLISECOND_NS, clock.updateOmittedNs(readingNs, START_NS + MILLISECOND_NS));
+    assertEquals(0, clock.updateOmittedNs(readingNs, readingNs - MILLISECOND_NS));
   }
 
   private long pollAfter(long elapsedNs) {
