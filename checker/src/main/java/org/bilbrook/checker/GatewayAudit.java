@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.MutableLong;
 import org.bilbrook.checker.report.Report;
+import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
 /** Consumes the events of gateways: outcomes, refusal shares, flags and outages. */
@@ -50,6 +51,7 @@ final class GatewayAudit implements GatewayRecorder {
     // Measured outcomes outside fault windows; for a gateway with a clock event, while flagged.
     long outcomeCount;
     long refusalCount;
+    long overloadCount;
 
     Gateway(int gatewayId) {
       RunDescription.Gateway description = run.gateways().get(gatewayId);
@@ -182,6 +184,7 @@ final class GatewayAudit implements GatewayRecorder {
       }
       if (recordOutcome(gatewayId, trueTimeNs, nowNs, refusedBySecond)) {
         gateway.refusalCount++;
+        gateway.overloadCount += RefusalReason.OVERLOADED.name().equals(reason) ? 1 : 0;
       }
       if (gateway.isHealthy) {
         latency.recordUndelivered(gatewayId, trueTimeNs);
@@ -326,11 +329,17 @@ final class GatewayAudit implements GatewayRecorder {
   }
 
   @Nullable Double getRefusalShare(Predicate<RunDescription.Gateway> filter) {
+    return getRefusalShare(filter, false);
+  }
+
+  @Nullable Double getRefusalShare(
+      Predicate<RunDescription.Gateway> filter, boolean isOverloadExempt) {
     long refusalCount = 0;
     long outcomeCount = 0;
     for (int i = 0; i < gateways.length; i++) {
       if (filter.test(run.gateways().get(i))) {
-        refusalCount += gateways[i].refusalCount;
+        refusalCount +=
+            gateways[i].refusalCount - (isOverloadExempt ? gateways[i].overloadCount : 0);
         outcomeCount += gateways[i].outcomeCount;
       }
     }

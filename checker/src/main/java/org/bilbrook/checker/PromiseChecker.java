@@ -45,6 +45,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
   private final ReportAssembler audits;
   private final Thread feedThread = createThread("checker-feed", this::runFeed);
   private final Thread probabilityThread = createThread("checker-pairs", this::runProbabilities);
+  private boolean isOverloadAllowed;
   private NavigableMap<Long, Long> marketTimeLeadsNs = Collections.emptyNavigableMap();
   private volatile boolean isInputComplete;
   private volatile boolean isFeedComplete;
@@ -122,6 +123,11 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     marketTimeLeadsNs = leadsNs;
   }
 
+  /** Sets whether the load exceeds the service's capacity on purpose. */
+  public void setOverloadAllowed(boolean isOverloadAllowed) {
+    this.isOverloadAllowed = isOverloadAllowed;
+  }
+
   /** Adds one host's measurements. A time that none covers counts as free of stalls. */
   public void addHostDelays(List<HostDelay> delays) {
     hostDelays.addAll(delays);
@@ -162,7 +168,10 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     shards.forEach(
         shard -> releaseTimes.addAcknowledgements(shard.getGateways().getFirstAcknowledgements()));
     return audits.assembleReport(
-        releaseTimes.checkBatches(marketTimeLeadsNs), List.copyOf(runFailures), capacity);
+        releaseTimes.checkBatches(marketTimeLeadsNs),
+        List.copyOf(runFailures),
+        capacity,
+        isOverloadAllowed);
   }
 
   /**

@@ -3,6 +3,7 @@ package org.bilbrook.checker;
 import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.checker.report.Report;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the finished audits into a {@link Report}. */
 record ReportAssembler(
@@ -15,7 +16,14 @@ record ReportAssembler(
     ClockStatistics clocks,
     LatencyStatistics latency) {
 
-  Report assembleReport(long checkedReleaseCount, List<String> failures, HostCapacity capacity) {
+  private static final double MIN_OFFERED_SHARE = 0.99;
+  private static final double MAX_UNJUDGED_REFUSAL_SHARE = 0.05;
+
+  Report assembleReport(
+      long checkedReleaseCount,
+      List<String> failures,
+      HostCapacity capacity,
+      boolean isOverloadAllowed) {
     long maxOnTimeSpreadNs = deliveries.getSpreads().getMaxOnTimeSpreadNs();
     SpreadStatistics spreads = deliveries.getStatistics();
     double durationS = new RunPeriods(run).toSeconds(run.measurementEndNs());
@@ -30,6 +38,7 @@ record ReportAssembler(
         violations.getCounts(),
         violations.getUnjudgedReasons(),
         failures,
+        findVoidReason(isOverloadAllowed),
         feed.getTrueTime().getReportedBoundInversionCount(),
         gateways.getRefusalShare(RunDescription.Gateway::healthy),
         gateways.getMaxHealthyRefusalShare(),
@@ -77,6 +86,22 @@ record ReportAssembler(
             gateways.listHealthyGateways(),
             clocks.getMeanErrors(),
             clocks.getTraces(gateways)));
+  }
+
+  private @Nullable String findVoidReason(boolean isOverloadAllowed) {
+    Double offeredShare = gateways.getOfferedShare();
+    if (offeredShare == null || offeredShare < MIN_OFFERED_SHARE) {
+      return "under 99% of the scheduled orders were submitted";
+    }
+    Double refusalShare =
+        gateways.getRefusalShare(RunDescription.Gateway::healthy, isOverloadAllowed);
+    if (refusalShare != null
+        && refusalShare > MAX_UNJUDGED_REFUSAL_SHARE
+        && violations.getUnjudgedReasons().containsKey(Violation.PUNCTUAL_REFUSAL.getKey())) {
+      return "over 5% of the healthy gateways' orders were refused, on a host too busy to judge"
+                 + " that";
+    }
+    return null;
   }
 
   private Report.ThreadedClients summarizeThreadedClients() {

@@ -104,6 +104,7 @@ final class History {
   @Nullable Path sampleFile;
 
   final NavigableMap<Long, Long> marketTimeLeadsNs = new TreeMap<>();
+  boolean isOverloadAllowed;
   String refusalReason = "WINDOW_CLOSED";
   final List<HostDelay> hostDelays = new ArrayList<>();
   private final long[] nextGatewaySequences = new long[GATEWAY_COUNT];
@@ -193,6 +194,7 @@ final class History {
       recordFeed(checker.getFeedRecorder(), checker.createDeliveryRecorder());
       recordGateways(checker.createGatewayRecorder());
       checker.setMarketTimeLeadsNs(marketTimeLeadsNs);
+      checker.setOverloadAllowed(isOverloadAllowed);
       checker.addHostDelays(hostDelays);
       return checker.finish();
     } catch (IOException e) {

@@ -27,10 +27,40 @@ class UnservedRunTest {
   }
 
   @Test
+  void declaresRunVoidAbove5PercentRefusedOnBusyHost() {
+    refuseLastBatchesOnBusyHost(5);
+    assertEquals(0, history.checkHistory().computeExitStatus(true));
+
+    refuseLastBatchesOnBusyHost(1);
+    assertEquals(2, history.checkHistory().computeExitStatus(true));
+  }
+
+  @Test
+  void exemptsOnlyOverloadedRefusalsIfOverloadIsAllowed() {
+    refuseLastBatchesOnBusyHost(80);
+    history.refusalReason = "OVERLOADED";
+    assertEquals(2, history.checkHistory().computeExitStatus(true));
+
+    history.isOverloadAllowed = true;
+    assertEquals(0, history.checkHistory().computeExitStatus(true));
+
+    history.refusalReason = "WINDOW_CLOSED";
+    assertEquals(2, history.checkHistory().computeExitStatus(true));
+  }
+
+  @Test
   void failsRunWhosePunctualOrdersAreAllRefusedAsLate() {
     history.batches.clear();
     history.orders.forEach(order -> order.outcome = History.Outcome.REFUSED);
 
     assertNotEquals(0, history.checkHistory().computeExitStatus(true));
+  }
+
+  private void refuseLastBatchesOnBusyHost(int batchCount) {
+    history.hostDelays.add(
+        new HostDelay(History.START_NS, History.START_NS + 10 * History.SECOND, 1, 0));
+    for (int index = 0; index < batchCount; index++) {
+      history.batches.removeLast().orders.forEach(order -> order.outcome = History.Outcome.REFUSED);
+    }
   }
 }

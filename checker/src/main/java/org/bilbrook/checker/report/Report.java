@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param unjudged by violation key, why the run shows neither that the promise held nor that it
  *     broke
  * @param failures the nodes and clients that failed by themselves
+ * @param voidReason why the run does not count, or null if it does
  * @param exemptTrueTimeInversions pairs against true time with a backdated order, or with an order
  *     from an undeclared clock event before its gateway was flagged
  * @param maxFlaggedRefusalShare the highest refusal share of an honest gateway while it is flagged
@@ -33,6 +34,7 @@ public record Report(
     Map<String, Long> violations,
     Map<String, List<String>> unjudged,
     List<String> failures,
+    @Nullable String voidReason,
     long reportedBoundInversions,
     @Nullable Double healthyRefusalShare,
     @Nullable Double maxGatewayRefusalShare,
@@ -63,7 +65,6 @@ public record Report(
   private static final Set<String> CAPACITY_DEPENDENT_KEYS =
       Set.of("spread", "punctual_refusal", "clock_flag", "false_flag", "reported_bound");
 
-  private static final double MIN_OFFERED_SHARE = 0.99;
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -221,10 +222,9 @@ public record Report(
     return hasViolation() || !failures.isEmpty();
   }
 
-  /** Returns whether too few of the scheduled orders were submitted for the run to count. */
   @JsonIgnore
   public boolean isVoid() {
-    return offeredShare == null || offeredShare < MIN_OFFERED_SHARE;
+    return voidReason != null;
   }
 
   /**

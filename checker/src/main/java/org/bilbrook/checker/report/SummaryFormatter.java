@@ -37,7 +37,7 @@ final class SummaryFormatter {
       return "A node or client failed";
     }
     if (report.isVoid()) {
-      return "Void run: under 99% of the scheduled orders were submitted";
+      return "Void run: " + report.voidReason();
     }
     return report.unjudged().isEmpty()
         ? "No promise was broken"

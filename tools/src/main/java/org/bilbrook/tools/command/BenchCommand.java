@@ -41,6 +41,12 @@ final class BenchCommand implements Callable<Integer> {
       description = "Change a service setting, for experiments, such as ingress.slot=1ms.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
+  @Option(
+      names = "--allow-overload",
+      description =
+          "The load exceeds this machine on purpose, so OVERLOADED does not void the run.")
+  private boolean isOverloadAllowed;
+
   @Option(names = "--gateway-threads", paramLabel = "N", description = "Default: from the load.")
   private @Nullable Integer gatewayThreadCount;
 
@@ -61,7 +67,11 @@ final class BenchCommand implements Callable<Integer> {
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
     var options =
         new RunOptions(
-            reportOptions.getSampleFile(), keptDirectory, this::overrideLayout, settings);
+            reportOptions.getSampleFile(),
+            keptDirectory,
+            this::overrideLayout,
+            settings,
+            isOverloadAllowed);
     var run = new LocalRun(scenarioOptions.readScenario(), options, output);
     return reportOptions.runAndReport(run::run, output);
   }

@@ -37,7 +37,8 @@ final class DemoCommand implements Callable<Integer> {
             scenario.load().ordersPerSecond(),
             scenario.participants().count()));
     var options =
-        new RunOptions(reportOptions.getSampleFile(), null, UnaryOperator.identity(), Map.of());
+        new RunOptions(
+            reportOptions.getSampleFile(), null, UnaryOperator.identity(), Map.of(), false);
     return reportOptions.runAndReport(new LocalRun(scenario, options, output)::run, output);
   }
 }

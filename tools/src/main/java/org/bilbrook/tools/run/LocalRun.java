@@ -183,6 +183,7 @@ public final class LocalRun {
           marketTimeLeadsNs = marketTime.finishSampling();
         }
         checker.setMarketTimeLeadsNs(marketTimeLeadsNs);
+        checker.setOverloadAllowed(options.isOverloadAllowed());
         checker.addHostDelays(session.getHostDelays());
         session.getFailures().forEach(checker::reportFailure);
         List<String> summaryLines = createSummaryLines(session);

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param layoutOverride changes the computed thread counts, for experiments
  * @param settings service settings by {@code table.key} in TOML syntax, for experiments; the
  *     summary lists them, because figures are comparable only under the defaults
+ * @param isOverloadAllowed whether the load exceeds the machine's capacity on purpose
  */
 public record RunOptions(
     @Nullable Path sampleFile,
     @Nullable Path keptDirectory,
     UnaryOperator<ThreadLayout> layoutOverride,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    boolean isOverloadAllowed) {
 
   /** No sample, nothing kept, the computed layout and default settings. */
   public static final RunOptions DEFAULTS =
-      new RunOptions(null, null, UnaryOperator.identity(), Map.of());
+      new RunOptions(null, null, UnaryOperator.identity(), Map.of(), false);
 }
