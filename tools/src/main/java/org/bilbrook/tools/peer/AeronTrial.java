@@ -60,7 +60,7 @@ final class AeronTrial {
                 layout.gatewayThreadCount(),
                 relayCount,
                 PeerPlan.selectTermLength(feedBytesPerSecond),
-                (long) (feedBytesPerSecond * (scenario.warmupNs() + scenario.durationNs()) / 1e9),
+                AeronTuning.estimateLogBytes(new Workload(scenario)),
                 ports.allocatePorts(PeerPlan.countPorts(relayCount, layout.gatewayThreadCount())),
                 directory.getPath().toString(),
                 driverDirectory.toString());

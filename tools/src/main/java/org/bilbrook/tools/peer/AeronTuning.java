@@ -40,8 +40,9 @@ final class AeronTuning {
   static final int TERM_LENGTH = 16 * 1024 * 1024;
   private static final int MTU = 32 * 1024;
   static final String CHANNEL = "aeron:udp?mtu=" + MTU + "|term-length=" + TERM_LENGTH;
-  static final int MAX_ORDER_MESSAGE_LENGTH =
-      MTU - DataHeaderFlyweight.HEADER_LENGTH - AeronCluster.SESSION_HEADER_LENGTH;
+  private static final int MESSAGE_OVERHEAD_LENGTH =
+      DataHeaderFlyweight.HEADER_LENGTH + AeronCluster.SESSION_HEADER_LENGTH;
+  static final int MAX_ORDER_MESSAGE_LENGTH = MTU - MESSAGE_OVERHEAD_LENGTH;
   static final int FRAGMENT_LIMIT = 200;
   static final int MAX_FILE_IO_LENGTH = 4 * 1024 * 1024;
 
@@ -66,6 +67,15 @@ final class AeronTuning {
       lingerNs += lingerNs / 10;
     }
     return lingerNs;
+  }
+
+  /** Returns the length of a member's log at the end of a run. */
+  static long estimateLogBytes(Workload workload) {
+    Scenario scenario = workload.getScenario();
+    double bytesPerSecond =
+        scenario.load().getFeedBytesPerSecond()
+            + MESSAGE_OVERHEAD_LENGTH * computeMessageRate(workload, selectLingerNs(workload));
+    return (long) (bytesPerSecond * (scenario.warmupNs() + scenario.durationNs()) / 1e9);
   }
 
   private static double computeMessageRate(Workload workload, long lingerNs) {

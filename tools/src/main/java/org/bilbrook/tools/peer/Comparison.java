@@ -40,8 +40,8 @@ public final class Comparison {
       List<TrialResult> latencyRuns, List<Double> highestRates, List<TrialResult> throughputRuns) {}
 
   /**
-   * The report. A ratio is null if it was not requested, if a run at the scenario's rate failed, or
-   * if a search found no rate.
+   * The report. A ratio is null if it was not requested, if a run at the scenario's rate failed, if
+   * the peer stalled in one, or if a search found no rate.
    *
    * @param trialSeconds the time for which the highest rates were held
    * @param runFailed whether a requested ratio is null
@@ -144,6 +144,11 @@ public final class Comparison {
     for (int run = 0; run < repeatCount; run++) {
       numerator.measureLatency();
       denominator.measureLatency();
+    }
+    if (!denominator.latencyRuns.stream().allMatch(TrialResult::holdsRate)) {
+      output.println(
+          denominator.name + ": a run failed or had a p99 of 20 ms or more, so there is no ratio");
+      return OptionalDouble.empty();
     }
     return divideFigures(numerator.computeP99Us(), denominator.computeP99Us());
   }

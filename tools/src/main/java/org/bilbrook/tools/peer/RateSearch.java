@@ -5,7 +5,6 @@ import java.util.List;
 
 /** Finds the highest rate that a system holds with p99 under 20 ms, to within 12%. */
 final class RateSearch {
-  static final double MAX_P99_US = 20_000;
 
   private static final double RESOLUTION = 1.12;
   private static final double FIRST_STEP = 1.55;
@@ -42,7 +41,7 @@ final class RateSearch {
         highestRates.add(0.0);
         return;
       }
-      if (result.carriesLoad() && result.p99Us() < MAX_P99_US) {
+      if (result.holdsRate()) {
         heldRate = rate;
       } else {
         failedRate = rate;

@@ -16,6 +16,7 @@ public record TrialResult(
     double refusedShare,
     Outcome outcome) {
   private static final double MAX_REFUSED_SHARE = 1e-4;
+  private static final double MAX_P99_US = 20_000;
 
   /** How a run ended. */
   public enum Outcome {
@@ -49,6 +50,11 @@ public record TrialResult(
         p999Us,
         100 * refusedShare,
         outcome != Outcome.COMPLETE ? "  failed: " + outcome : carriesLoad() ? "" : "  failed");
+  }
+
+  /** Returns whether the system carried the load with p99 under 20 ms. */
+  boolean holdsRate() {
+    return carriesLoad() && p99Us < MAX_P99_US;
   }
 
   /** Returns whether the system carried the load, at any latency. */

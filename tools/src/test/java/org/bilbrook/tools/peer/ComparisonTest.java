@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.tools.scenario.ScenarioParser;
+import org.bilbrook.tools.scenario.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +48,23 @@ class ComparisonTest {
     assertEquals(0.25, result.bareP99Ratio());
     assertEquals(2, result.computeExitStatus());
     assertNull(compareSystems(replaceFirstRun(SERVICE, failedRun), PEER).p99Ratio());
+  }
+
+  @Test
+  void givesNoRatioAfterStallOfPeer() throws Exception {
+    var stalledRun = new TrialResult(1, 2100, 859_000, 999_000, 0, COMPLETE);
+
+    Comparison.Result result = compareSystems(SERVICE, replaceFirstRun(PEER, stalledRun));
+
+    assertNull(result.p99Ratio());
+    assertEquals(2, result.computeExitStatus());
+  }
+
+  @Test
+  void countsMessageHeadersInPeerLog() {
+    var workload = new Workload(ScenarioParser.readScenario(Path.of("../scenarios/peak.toml")));
+
+    assertEquals(6e9, (double) AeronTuning.estimateLogBytes(workload), 0.3e9);
   }
 
   @Test
