@@ -118,7 +118,9 @@ class CapacityDependentPromiseTest {
   void reportsRefusalOfOneOrderInTen(String reason, String expectedKey) {
     refuseOrders(reason, order -> order.gatewaySequence % 10 == 0);
 
-    assertBrokenUnlessHostStalls(expectedKey);
+    assertBroken("punctual_refusal");
+    stallHost(0, 10, 0.5);
+    assertVoid();
   }
 
   @Test
@@ -133,7 +135,7 @@ class CapacityDependentPromiseTest {
 
     history.orders.forEach(order -> order.outcomeTimeNs += 30 * MS);
 
-    assertUnjudged("punctual_refusal");
+    assertVoid();
   }
 
   @Test
@@ -340,12 +342,20 @@ class CapacityDependentPromiseTest {
     assertVerdict(Set.of(), Set.of(keys));
   }
 
+  private void assertVoid() {
+    assertVerdict(Set.of(), Set.of("punctual_refusal"), 2);
+  }
+
   private void assertVerdict(Set<String> brokenKeys, Set<String> unjudgedKeys) {
+    assertVerdict(brokenKeys, unjudgedKeys, brokenKeys.isEmpty() ? 0 : 1);
+  }
+
+  private void assertVerdict(Set<String> brokenKeys, Set<String> unjudgedKeys, int exitStatus) {
     Report report = history.checkHistory();
     String summary = report.formatSummary();
     assertEquals(brokenKeys, report.details().violationExamples().keySet(), summary);
     assertEquals(unjudgedKeys, report.unjudged().keySet(), summary);
-    assertEquals(brokenKeys.isEmpty() ? 0 : 1, report.computeExitStatus(true), summary);
+    assertEquals(exitStatus, report.computeExitStatus(true), summary);
     assertEquals(
         brokenKeys.isEmpty() && unjudgedKeys.isEmpty(),
         summary.contains("No promise was broken"),

@@ -16,7 +16,7 @@ public record TrialResult(
     double refusedShare,
     Outcome outcome) {
   private static final double MAX_REFUSED_SHARE = 1e-4;
-  private static final double MAX_P99_US = 20_000;
+  static final double MAX_P99_US = 20_000;
 
   /** How a run ended. */
   public enum Outcome {

@@ -5,6 +5,7 @@ import static org.bilbrook.tools.peer.TrialResult.Outcome.INCOMPLETE;
 import static org.bilbrook.tools.peer.TrialResult.Outcome.PROMISE_BROKEN;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -64,7 +65,8 @@ class ComparisonTest {
   void countsMessageHeadersInPeerLog() {
     var workload = new Workload(ScenarioParser.readScenario(Path.of("../scenarios/peak.toml")));
 
-    assertEquals(6e9, (double) AeronTuning.estimateLogBytes(workload), 0.3e9);
+    // The orders alone take 3 GB, and the deletion of old segments starts at 4 GiB.
+    assertTrue(AeronTuning.estimateLogBytes(workload) > 4L << 30);
   }
 
   @Test

@@ -18,7 +18,7 @@ class RateSearchTest {
                 new TrialResult(
                     rate,
                     1,
-                    rate <= capacity ? 1 : RateSearch.MAX_P99_US,
+                    rate <= capacity ? 1 : TrialResult.MAX_P99_US,
                     1,
                     0,
                     TrialResult.Outcome.COMPLETE),
