@@ -10,9 +10,11 @@ import java.util.Arrays;
  * old orders, but no frame in between. A reconnect backlog does both, but for fewer consecutive
  * intervals than a flag needs, or with orders too old for any window. See journal/backdating.md.
  */
-final class BackdatingDetector {
+public final class BackdatingDetector {
+  /** The time that an application may take from an order's stamp to its submission. */
+  public static final double TOLERANCE_NS = 50_000;
+
   private static final double INTERVAL_NS = 25e6;
-  private static final double TOLERANCE_NS = 50_000;
   private static final int FLAG_INTERVAL_COUNT = 5;
 
   /** A flag ends at this score, to which each interval that is not suspect adds up to 1. */
@@ -49,6 +51,8 @@ final class BackdatingDetector {
   private long contradictionTimeNs = Long.MAX_VALUE;
 
   private double excessNs;
+  private double lastAgeNs;
+  private double lastOverlapNs;
 
   /** Orders older than {@code maxAgeNs} are ignored, since their windows have closed. */
   BackdatingDetector(double maxAgeNs) {
@@ -69,6 +73,8 @@ final class BackdatingDetector {
       intervalStartNs = nowNs;
     }
     intervalFrameCount++;
+    lastAgeNs = ageNs;
+    lastOverlapNs = overlapNs - jitterTailNs;
     this.jitterTailNs = jitterTailNs;
     minAgeNs = Math.min(minAgeNs, ageNs);
     if (overlapNs < maxAgeNs && overlapNs > jitterTailNs + TOLERANCE_NS) {
@@ -84,16 +90,36 @@ final class BackdatingDetector {
   }
 
   /** Returns how much earlier a flagged gateway stamps its orders, or 0 if it is not flagged. */
-  double getExcessNs() {
+  public double getExcessNs() {
     return excessNs;
   }
 
+  /** Returns the age at sending of the newest order in the last frame with orders. */
+  public double getLastAgeNs() {
+    return lastAgeNs;
+  }
+
+  /** Returns how far that frame's oldest stamp predates the preceding frame, beyond its jitter. */
+  public double getLastOverlapNs() {
+    return lastOverlapNs;
+  }
+
+  /** Returns a lower bound of a flagged gateway's shift, or 0. The excess is an upper bound. */
+  double getMinShiftNs() {
+    return excessNs > 0 ? recentOverlapsNs.getMedian() : 0;
+  }
+
+  /** Resumes from a record that has no {@link #getMinShiftNs()}. */
   void restoreState(double restoredExcessNs) {
+    restoreState(restoredExcessNs, restoredExcessNs / 2);
+  }
+
+  /** Resumes from another session's {@link #getExcessNs()} and {@link #getMinShiftNs()}. */
+  void restoreState(double restoredExcessNs, double minShiftNs) {
     excessNs = restoredExcessNs;
     Arrays.fill(recentExcessesNs, restoredExcessNs);
-    // A summary has no overlaps, and its excess is an upper bound of the shift.
     recentOverlapsNs.clear();
-    recentOverlapsNs.addValue(restoredExcessNs / 2);
+    recentOverlapsNs.addValue(minShiftNs);
   }
 
   private void closeInterval() {
@@ -146,7 +172,7 @@ final class BackdatingDetector {
     if (recoveryScore >= RECOVERY_SCORE) {
       recoveryScore = 0;
       suspectCount = 0;
-      restoreState(0);
+      restoreState(0, 0);
     }
   }
 }
