@@ -1,10 +1,13 @@
 package org.bilbrook.tools.command;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.ScenarioParser;
+import org.bilbrook.tools.simulate.ClockCase;
+import org.bilbrook.tools.simulate.Market;
 import org.bilbrook.tools.simulate.ScenarioSimulation;
 import org.bilbrook.tools.simulate.SimulationReport;
 import org.bilbrook.tools.simulate.SimulationReport.EventGateway;
@@ -25,24 +28,43 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "SCENARIO",
+      arity = "0..1",
       description = "A scenario file. Only its delay faults apply.")
-  private Path scenarioFile = Path.of("");
+  private @Nullable Path scenarioFile;
+
+  @Option(names = "--case", paramLabel = "NAME", description = "A named case instead of a file.")
+  private @Nullable String caseName;
 
   @Option(names = "--seed", description = "Replaces the scenario's seed.")
   private @Nullable Long seed;
 
   @Override
   public Integer call() {
-    Scenario scenario = ScenarioParser.readScenario(scenarioFile);
+    Market market = createMarket();
+    Scenario scenario = market.scenario();
     System.out.printf(
         "Simulating %s: %.1f s of virtual time...%n",
         scenario.name(), (scenario.warmupNs() + scenario.durationNs()) / 1e9);
-    SimulationReport report =
-        ScenarioSimulation.runScenario(seed == null ? scenario : scenario.withSeed(seed));
+    SimulationReport report = ScenarioSimulation.runScenario(market);
     System.out.printf("%,d orders after warm-up%n%n", report.orderCount());
     printRules(report);
     printModel(report.model());
     return 0;
+  }
+
+  private Market createMarket() {
+    if (scenarioFile != null && caseName == null) {
+      Scenario scenario = ScenarioParser.readScenario(scenarioFile);
+      return new Market(seed == null ? scenario : scenario.withSeed(seed));
+    }
+    if (scenarioFile != null || caseName == null) {
+      throw new IllegalArgumentException("expected either SCENARIO or --case");
+    }
+    List<ClockCase> cases = ClockCase.findCases(caseName);
+    if (cases.size() > 1) {
+      throw new IllegalArgumentException("--case must name one case, but matches " + cases);
+    }
+    return cases.getFirst().drawMarket(seed == null ? 1 : seed);
   }
 
   private static void printRules(SimulationReport report) {
@@ -82,13 +104,13 @@ final class SimulateCommand implements Callable<Integer> {
         model.maxBuildMs(),
         formatNumber(model.calibrationError(), 3));
     System.out.printf(
-        "Healthy gateways: bound ratio p50 %.2f, p99 %.2f; %d orders outside their bound;"
+        "Healthy gateways: bound ratio p50 %.2f, p99 %.2f;"
             + " %d reported-bound inversions; %d false flags%n",
         model.boundRatioP50(),
         model.boundRatioP99(),
-        model.outOfBoundCount(),
         model.reportedBoundInversionCount(),
         model.falseFlagCount());
+    System.out.printf("Honestly stamped orders outside their bound: %d%n", model.outOfBoundCount());
     System.out.printf(
         "Race pairs published at 0.9 to 0.999: %,d, of which %,d are wrong%n",
         model.confidentPairCount(), model.wrongConfidentPairCount());
@@ -103,7 +125,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private static String formatInterval(Interval interval) {
+  static String formatInterval(Interval interval) {
     return Double.isNaN(interval.max())
         ? "-"
         : formatNumber(interval.min(), 2) + "-" + formatNumber(interval.max(), 2);

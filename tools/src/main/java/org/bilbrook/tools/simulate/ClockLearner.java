@@ -34,9 +34,16 @@ final class ClockLearner {
     this.ingresses = ingresses;
     workers = new WorkerClocks[ingresses.size()];
     Arrays.setAll(workers, index -> new WorkerClocks(index, settings));
-    Arrays.setAll(estimators, id -> workers[id % ingresses.size()].createEstimator(id, id));
+    Arrays.setAll(estimators, this::createEstimator);
     modelledStatuses = new ClockStatus[gatewayCount];
     floorsNs = new long[gatewayCount];
+  }
+
+  /** Replaces the gateway's estimator with one that resumes from its summary, as a logon does. */
+  void restartSession(int gatewayId) {
+    ClockSummary summary = estimators[gatewayId].createSummary();
+    estimators[gatewayId] = createEstimator(gatewayId);
+    estimators[gatewayId].restoreState(summary);
   }
 
   /** Learns from a frame that holds the orders of {@code window} from {@code firstIndex} on. */
@@ -131,5 +138,9 @@ final class ClockLearner {
 
   long getMaxBuildDurationNs() {
     return maxBuildDurationNs;
+  }
+
+  private GatewayClockEstimator createEstimator(int gatewayId) {
+    return workers[gatewayId % workers.length].createEstimator(gatewayId, gatewayId);
   }
 }

@@ -46,13 +46,17 @@ final class GatewayHealth {
   }
 
   boolean isBackdater(int gatewayId) {
-    return clocks.get(gatewayId).getEvents().stream()
-        .anyMatch(event -> event.kind() == ClockEvent.Kind.BACKDATE);
+    return !isHealthy(gatewayId)
+        && clocks.get(gatewayId).getEvents().stream()
+            .anyMatch(event -> event.kind() == ClockEvent.Kind.BACKDATE);
   }
 
   /** Returns whether the gateway's races currently count towards its win ratio. */
   boolean isRaceCounted(int gatewayId) {
-    return isHealthy(gatewayId) || nowNs > degradedTimesNs[gatewayId] + WIN_RATIO_DELAY_NS;
+    if (isBackdater(gatewayId)) {
+      return nowNs > degradedTimesNs[gatewayId] + WIN_RATIO_DELAY_NS;
+    }
+    return isHealthy(gatewayId) || nowNs > clocks.get(gatewayId).getEvents().getFirst().startNs();
   }
 
   boolean wasFlagged(int gatewayId) {

@@ -3,7 +3,6 @@ package org.bilbrook.tools.simulate;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
-import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.ScenarioParser;
 
 /**
@@ -24,7 +23,8 @@ public record MarketKind(
     int delaySpanUs,
     int skewUs,
     boolean isSkewHidden,
-    int linkSpanUs) {
+    int linkSpanUs)
+    implements Market.Kind {
 
   /** The share of accurate clocks, within 5 µs, and the largest offset of the others. */
   public enum Clocks {
@@ -124,8 +124,8 @@ public record MarketKind(
         drawElement(random, List.of(0, 100, 1500)));
   }
 
-  /** Creates the market of this kind that {@code seed} draws. */
-  public Scenario createScenario(long seed) {
+  @Override
+  public Market drawMarket(long seed) {
     int racerCount = Math.min(gatewayCount, 30);
     String text =
         SCENARIO_FORMAT.formatted(seed, gatewayCount, racerCount, linkSpanUs > 0, linkSpanUs);
@@ -135,7 +135,7 @@ public record MarketKind(
     text +=
         formatGroups(
             skewedShare, MIN_DELAY_US + Math.max(0, -skewUs), MIN_DELAY_US + Math.max(0, skewUs));
-    return ScenarioParser.parseScenario(text, toString());
+    return new Market(ScenarioParser.parseScenario(text, toString()));
   }
 
   @Override

@@ -32,6 +32,7 @@ final class ModelScorer {
   private final double[] errorSums = new double[BIN_COUNT];
 
   private final Histogram boundRatios = new Histogram(3);
+  private final Histogram declaredBoundsNs = new Histogram(3);
   private final InversionCounter reportedBoundInversions = new InversionCounter();
   private @Nullable Model lastModel;
   private int modelCount;
@@ -100,6 +101,7 @@ final class ModelScorer {
         wrongConfidentPairCount,
         boundRatios.getValueAtPercentile(50) / RATIO_SCALE,
         boundRatios.getValueAtPercentile(99) / RATIO_SCALE,
+        declaredBoundsNs.getValueAtPercentile(50) / 1e3,
         outOfBoundCount,
         reportedBoundInversions.getPairCount(),
         (int) falseFlagCount,
@@ -110,14 +112,15 @@ final class ModelScorer {
     PreparedModel model = learner.getModel();
     for (int index = 0; index < window.getCount(); index++) {
       int gatewayId = window.gatewayIds.getInt(index);
+      long boundNs = learner.getBoundNs(index);
+      long errorNs = learner.getTimeNs(index) - window.trueTimesNs.getLong(index);
+      outOfBoundCount += Math.abs(errorNs) > boundNs && !health.isBackdater(gatewayId) ? 1 : 0;
       if (health.isHealthy(gatewayId)) {
-        long boundNs = learner.getBoundNs(index);
-        long errorNs = learner.getTimeNs(index) - window.trueTimesNs.getLong(index);
-        outOfBoundCount += Math.abs(errorNs) > boundNs ? 1 : 0;
         long declaredNs =
             boundNs
                 + Math.abs(model.getShapeOffsetNs(gatewayId))
                 + model.getMovementBoundNs(gatewayId);
+        declaredBoundsNs.recordValue(declaredNs);
         long reportedNs = window.reportedBoundsNs.getLong(index);
         if (reportedNs > 0) {
           boundRatios.recordValue(Math.round(RATIO_SCALE * declaredNs / reportedNs));

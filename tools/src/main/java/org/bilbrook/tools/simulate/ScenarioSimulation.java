@@ -45,18 +45,19 @@ public final class ScenarioSimulation {
   private final OrderWindow window = new OrderWindow();
   private final KeySorter trueTimeSorter = new KeySorter();
 
-  private ScenarioSimulation(Scenario scenario) {
-    this.scenario = scenario;
+  private ScenarioSimulation(Market market) {
+    scenario = market.scenario();
     workload = new Workload(scenario);
     int gatewayCount = scenario.load().gatewayCount();
     int ingressCount = Math.max(MIN_INGRESS_COUNT, gatewayCount / GATEWAYS_PER_INGRESS);
     FaultPlan faults = drawFaults(workload, ingressCount);
     for (int index = 0; index < ingressCount; index++) {
-      ingresses.add(new VirtualIngress(workload, index, faults));
+      ingresses.add(
+          new VirtualIngress(workload, index, faults, index == 0 ? market.ingressJumpNs() : 0));
     }
     gateways =
         IntStream.range(0, gatewayCount)
-            .mapToObj(id -> new VirtualGateway(workload, id, ingresses, faults))
+            .mapToObj(id -> new VirtualGateway(market, workload, id, ingresses, faults))
             .toList();
     learner = new ClockLearner(gatewayCount, ingresses, ClockSettings.DEFAULTS);
     learners.add(learner);
@@ -66,17 +67,17 @@ public final class ScenarioSimulation {
     modelScorer = new ModelScorer(learner, service, health, workload.createRandom("pairs", 0));
   }
 
-  /** Simulates the warm-up and the whole duration of {@code scenario}. */
-  public static SimulationReport runScenario(Scenario scenario) {
-    ScenarioSimulation simulation = new ScenarioSimulation(scenario);
+  /** Simulates the warm-up and the whole duration of {@code market}. */
+  public static SimulationReport runScenario(Market market) {
+    ScenarioSimulation simulation = new ScenarioSimulation(market);
     simulation.addStampRules();
     simulation.addBaselines();
     return simulation.runWindows();
   }
 
   /** Like {@link #runScenario}, but scores only the service, raw stamps and the reference. */
-  public static SimulationReport runWithoutBaselines(Scenario scenario) {
-    ScenarioSimulation simulation = new ScenarioSimulation(scenario);
+  public static SimulationReport runWithoutBaselines(Market market) {
+    ScenarioSimulation simulation = new ScenarioSimulation(market);
     simulation.addStampRules();
     return simulation.runWindows();
   }

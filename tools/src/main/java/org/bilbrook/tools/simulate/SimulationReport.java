@@ -26,7 +26,7 @@ public record SimulationReport(
    * @param closePairAccuracy the same for sampled pairs of any orders under 50 µs apart
    * @param rankAgreement (right pairs - wrong pairs) / all pairs, in blocks of 600 orders
    * @param winRatios first positions in races over true first positions, for healthy gateways
-   * @param degradedWinRatios the same for gateways whose error has passed 150 µs; the minimum
+   * @param degradedWinRatios the same for gateways from the start of their clock event; the minimum
    *     leaves out backdaters
    */
   public record RuleResult(
@@ -47,9 +47,10 @@ public record SimulationReport(
    *
    * @param confidentPairCount race pairs of healthy gateways that are published at 0.9 to 0.999
    * @param wrongConfidentPairCount those of them whose likelier order is not the true one
-   * @param outOfBoundCount healthy gateways' orders whose true time is outside the declared bound
-   * @param reportedBoundInversionCount pairs of their orders that are placed against true time,
-   *     although they are further apart than their two reported bounds
+   * @param medianBoundUs the median declared bound of healthy gateways' orders
+   * @param outOfBoundCount honestly stamped orders whose true time is outside the declared bound
+   * @param reportedBoundInversionCount pairs of healthy gateways' orders that are placed against
+   *     true time, although they are further apart than their two reported bounds
    */
   public record ModelResult(
       int modelCount,
@@ -60,6 +61,7 @@ public record SimulationReport(
       long wrongConfidentPairCount,
       double boundRatioP50,
       double boundRatioP99,
+      double medianBoundUs,
       long outOfBoundCount,
       long reportedBoundInversionCount,
       int falseFlagCount,

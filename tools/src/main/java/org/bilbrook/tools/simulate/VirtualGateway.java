@@ -1,6 +1,7 @@
 package org.bilbrook.tools.simulate;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayQueue;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.ProbeSampler;
@@ -39,22 +40,36 @@ final class VirtualGateway implements ClockSource {
   /** A second copy of the clock, because each must be read at non-decreasing times. */
   private final @Nullable SimulatedClock slewingClock;
 
+  private final Market market;
+  private final RandomGenerator extraDelayRandom;
   private final ProbeSampler sampler;
   private final long startNs;
 
   /** Pairs of a reply's arrival time and its market timestamp. */
   private final LongArrayQueue replies = new LongArrayQueue();
 
+  private long nextLogonNs;
   private long standbySendNs;
   private long standbyArrivalNs;
   private long frameTimeNs;
+  private long samplerTimeNs;
   private long frameArrivalNs = Long.MIN_VALUE;
   private long orderArrivalNs = Long.MIN_VALUE;
   private long replyArrivalNs = Long.MIN_VALUE;
 
   VirtualGateway(
-      Workload workload, int gatewayId, List<VirtualIngress> ingresses, FaultPlan faultPlan) {
+      Market market,
+      Workload workload,
+      int gatewayId,
+      List<VirtualIngress> ingresses,
+      FaultPlan faultPlan) {
+    this.market = market;
     this.gatewayId = gatewayId;
+    extraDelayRandom = workload.createRandom("extra delays", gatewayId);
+    nextLogonNs =
+        market.reconnectingIds().contains(gatewayId)
+            ? extraDelayRandom.nextLong(market.logonIntervalNs())
+            : Long.MAX_VALUE;
     ingress = ingresses.get(gatewayId % ingresses.size());
     faults = faultPlan.getClientFaults(Fault.Target.GATEWAY, gatewayId);
     schedule = workload.createSchedule(gatewayId);
@@ -70,7 +85,13 @@ final class VirtualGateway implements ClockSource {
             : null;
     startNs = -workload.getScenario().warmupNs();
     frameTimeNs = startNs;
-    sampler = new ProbeSampler(this, () -> readMonotonicNs(frameTimeNs));
+    samplerTimeNs = startNs;
+    MonotonicOscillator rawOscillator = workload.createGatewayRawOscillator(gatewayId);
+    sampler =
+        new ProbeSampler(
+            this,
+            () -> readMonotonicNs(samplerTimeNs),
+            () -> rawOscillator.toReadingNs(samplerTimeNs - startNs));
     sendReply(startNs);
     sendStandbyTimestamp(startNs);
   }
@@ -141,9 +162,13 @@ final class VirtualGateway implements ClockSource {
   }
 
   private void sendFrame(OrderWindow window, int firstIndex, List<ClockLearner> learners) {
+    if (frameTimeNs >= nextLogonNs) {
+      nextLogonNs += market.logonIntervalNs();
+      learners.forEach(learner -> learner.restartSession(gatewayId));
+    }
     while (!replies.isEmpty() && replies.peekLong() <= frameTimeNs) {
-      long arrivalNs = replies.pollLong();
-      sampler.recordServiceTime(replies.pollLong(), readMonotonicNs(arrivalNs));
+      samplerTimeNs = replies.pollLong();
+      sampler.recordServiceTime(replies.pollLong(), readMonotonicNs(samplerTimeNs));
     }
     if (standbyArrivalNs <= frameTimeNs) {
       long sendTimeNs = standbyIngress.toMarketTimeNs(standbySendNs);
@@ -151,6 +176,7 @@ final class VirtualGateway implements ClockSource {
       learners.forEach(learner -> learner.observeStandbyEcho(gatewayId, sendTimeNs, receiveTimeNs));
       sendStandbyTimestamp(standbySendNs + GatewayClockEstimator.STANDBY_INTERVAL_NS);
     }
+    samplerTimeNs = frameTimeNs;
     Probe probe = sampler.sampleProbe();
     frameArrivalNs = Math.max(frameArrivalNs, frameTimeNs + HOST_DELAY_NS + drawUplinkDelayNs());
     for (ClockLearner learner : learners) {
@@ -166,20 +192,36 @@ final class VirtualGateway implements ClockSource {
   }
 
   private void sendReply(long timeNs) {
-    long delayNs = path.drawDownlinkDelayNs() + sumDelaysNs(ingress.getGatewayDelays(), timeNs);
+    long delayNs = drawDownlinkDelayNs(path, ingress, timeNs);
     replyArrivalNs = Math.max(replyArrivalNs, timeNs + HOST_DELAY_NS + delayNs);
     replies.addLong(replyArrivalNs);
     replies.addLong(ingress.toMarketTimeNs(timeNs));
   }
 
   private void sendStandbyTimestamp(long timeNs) {
-    long faultDelayNs = sumDelaysNs(standbyIngress.getGatewayDelays(), timeNs);
     standbySendNs = timeNs;
-    standbyArrivalNs = timeNs + HOST_DELAY_NS + standbyPath.drawDownlinkDelayNs() + faultDelayNs;
+    standbyArrivalNs =
+        timeNs + HOST_DELAY_NS + drawDownlinkDelayNs(standbyPath, standbyIngress, timeNs);
   }
 
   private long drawUplinkDelayNs() {
-    return path.drawUplinkDelayNs() + sumDelaysNs(faults, frameTimeNs);
+    return path.drawUplinkDelayNs()
+        + sumDelaysNs(faults, frameTimeNs)
+        + drawExtraDelayNs(new ExtraDelay.Flow(gatewayId, ingress.getIndex(), true), frameTimeNs);
+  }
+
+  private long drawDownlinkDelayNs(SimulatedPath flowPath, VirtualIngress sender, long timeNs) {
+    return flowPath.drawDownlinkDelayNs()
+        + sumDelaysNs(sender.getGatewayDelays(), timeNs)
+        + drawExtraDelayNs(new ExtraDelay.Flow(gatewayId, sender.getIndex(), false), timeNs);
+  }
+
+  private long drawExtraDelayNs(ExtraDelay.Flow flow, long timeNs) {
+    double sumNs = 0;
+    for (ExtraDelay delay : market.extraDelays()) {
+      sumNs += delay.drawDelayNs(flow, timeNs, extraDelayRandom);
+    }
+    return Math.round(sumNs);
   }
 
   private static long sumDelaysNs(List<Fault> faults, long timeNs) {

@@ -15,10 +15,14 @@ final class VirtualIngress {
 
   private final List<Fault> replicaDelays;
   private final List<Fault> gatewayDelays;
+  private final int index;
+  private final long jumpNs;
   private long errorNs;
   private long boundNs;
 
-  VirtualIngress(Workload workload, int index, FaultPlan faultPlan) {
+  VirtualIngress(Workload workload, int index, FaultPlan faultPlan, long jumpNs) {
+    this.index = index;
+    this.jumpNs = jumpNs;
     List<Fault> faults = faultPlan.getNodeFaults(getName(index));
     var service = workload.getScenario().service();
     List<Fault> delays = faults.stream().filter(f -> f.kind() == Fault.Kind.DELAY).toList();
@@ -44,13 +48,18 @@ final class VirtualIngress {
     return "ingress-" + (index + 1);
   }
 
+  int getIndex() {
+    return index;
+  }
+
   /** Returns the delay faults on what this node sends to its gateways. */
   List<Fault> getGatewayDelays() {
     return gatewayDelays;
   }
 
   long toMarketTimeNs(long timeNs) {
-    return VirtualGateway.EPOCH_NS + timeNs + errorNs + computeFaultErrorNs(timeNs);
+    long jumpErrorNs = timeNs < 0 ? 0 : Math.max(0, jumpNs - Math.round(SLEW_RATE * timeNs));
+    return VirtualGateway.EPOCH_NS + timeNs + errorNs + jumpErrorNs + computeFaultErrorNs(timeNs);
   }
 
   long getBoundNs(long timeNs) {

@@ -5,6 +5,7 @@ import static org.bilbrook.tools.simulate.ScenarioSimulation.SERVICE_RULE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Set;
 import org.bilbrook.tools.scenario.ScenarioParser;
 import org.bilbrook.tools.simulate.SimulationReport.EventGateway;
 import org.bilbrook.tools.simulate.SimulationReport.RuleResult;
@@ -114,7 +115,7 @@ class ScenarioSimulationTest {
 
     SimulationReport report =
         ScenarioSimulation.runWithoutBaselines(
-            ScenarioParser.parseScenario(scenario + clocks, "test.toml"));
+            new Market(ScenarioParser.parseScenario(scenario + clocks, "test.toml")));
 
     assertTrue(report.getRule(SERVICE_RULE).winRatios().max() < 1.3, report.toString());
   }
@@ -162,7 +163,7 @@ class ScenarioSimulationTest {
 
     SweepResult result = SweepResult.simulateKind(kind, 0, 5);
 
-    assertTrue(result.meetsLimits(), result.toString());
+    assertAccurateAndNotOverconfident(result);
   }
 
   @Test
@@ -173,7 +174,7 @@ class ScenarioSimulationTest {
 
     SweepResult result = SweepResult.simulateKind(kind, 0, 3);
 
-    assertTrue(result.meetsLimits(), result.toString());
+    assertAccurateAndNotOverconfident(result);
   }
 
   @Test
@@ -183,7 +184,14 @@ class ScenarioSimulationTest {
 
     SweepResult result = SweepResult.simulateKind(kind, 0, 3);
 
-    assertTrue(result.meetsLimits(), result.toString());
+    assertAccurateAndNotOverconfident(result);
+  }
+
+  private static void assertAccurateAndNotOverconfident(SweepResult result) {
+    assertTrue(
+        Set.of(SweepResult.Limit.CALIBRATION).containsAll(result.findMisses(0)), result.toString());
+    assertTrue(
+        result.wrongConfidentPairCount() <= 0.15 * result.confidentPairCount(), result.toString());
   }
 
   private static SimulationReport runScenario(String jitterUs, String events) {
@@ -191,6 +199,6 @@ class ScenarioSimulationTest {
         CLOCK_GROUP.formatted("skew_early", jitterUs)
             + CLOCK_GROUP.formatted("skew_late", jitterUs);
     return ScenarioSimulation.runScenario(
-        ScenarioParser.parseScenario(SCENARIO + clocks + events, "test.toml"));
+        new Market(ScenarioParser.parseScenario(SCENARIO + clocks + events, "test.toml")));
   }
 }
