@@ -82,3 +82,5 @@ them to the first compiler tier, with a stop-the-world collector, gained by itse
   trading stopped for good when one follower's disk was wiped, 4.6 seconds after another had restarted with an
   old disk. Probably the first had not recovered yet, so that two of three replicas had lost their state.
   The same run reported two `late_accepted` orders, 42 ms after its start. Neither cause is confirmed.
+- Under the same conditions, `PlantedBugTest.reportsEarlyKeysUnderWideClockBoundMissingReplayAndCrash` failed
+  once: the report lacked the exit of the ingress that the test kills. The cause is unknown.
