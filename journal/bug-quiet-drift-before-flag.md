@@ -29,8 +29,8 @@ We simulated 20 markets of 12 gateways that report 45 µs. One drifts by 200 µs
 The mean bound in 40 markets of `GoodClockPropertyTest` grew from 541 to 565 µs. On `peak.toml` with a delay jitter of 150 µs, the bound ratio stayed at 1.31 and 1.53 (p50 and p99). Covering all
 queueing raised it to 1.49 and 2.50.
 
-**Still open.** A drift is not covered while it is within the queue's noise, or in the first 1.6 s of a queue that the peers do not share. Only the last row covers those, and it widens every bound.
+**Fix.** The filter's shift missed a drift within the queue's noise, and in the first 1.6 s of a queue that the peers do not share. Every bound now [covers the causal bracket](declared-bounds.md#an-unconditional-bound), which is the last row.
 
 Steps have [their own entry](bug-step-lost-in-new-baseline.md).
 
-**Test.** `KnownClockIssuesTest.driftBehindStandingQueuesStaysWithinDeclaredBounds`, and `driftBehindOwnStandingQueueStaysWithinDeclaredBounds`, an expected failure.
+**Test.** `KnownClockIssuesTest.driftBehindStandingQueuesStaysWithinDeclaredBounds`, and `driftBehindOwnStandingQueueStaysWithinDeclaredBounds`.

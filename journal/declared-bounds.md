@@ -133,3 +133,20 @@ described the clock after the step. A reported bound would have covered the old 
 The client now marks a backlog as unobserved if the clock was stepped while any order had no outcome. This also applies with a
 reported bound, because the ingress cuts a report by the causal bracket of the clock after the step. Refusing only the orders
 before the step would need a probe for each frame of a write, for an event that is rare.
+
+## An unconditional bound
+
+Everything above let a trusted report replace the causal bracket, so safety depended on a flag. A clock that drifted behind
+its own queue broke its bound for 7 s, and one that was slow from its logon broke it for good: both give the same probes as a
+right clock on another path, so no detector can flag them. Every bound now covers both intervals.
+
+| Option, on a replay of identical probes | Scenarios of 38 with a violation | Median bound on even paths |
+|---|---|---|
+| The report, until a flag | 7 | 55 µs |
+| The intersection of bracket and report, in the prototype | 8 | |
+| **Both** | **0** in the prototype | 173 µs in Java |
+
+Both intervals are now placed around market time: the market offset's uncertainty moved from the bracket to the report. Each
+worker's bounds then hold by themselves, so the terms for workers that hold different fits are gone, among them `max_window`
+for the first second. The time for which an echo is held now also allows for a 10% slew; 1,000 ppm was unsound.
+`GatewayClockEstimatorTest.boundHoldsWithFalseReport` is the test.

@@ -31,7 +31,7 @@ final class CausalBracket {
     double driftNs = maxRate * Math.abs(monotonicNs - previousMonotonicNs);
     previousMonotonicNs = monotonicNs;
     double probeMinNs = -uplinkTransitNs;
-    double probeMaxNs = Math.max(probeMinNs, downlinkTransitNs + MAX_RATE_ERROR * heldNs);
+    double probeMaxNs = Math.max(probeMinNs, downlinkTransitNs + maxRate * heldNs);
     minNs = Math.max(minNs - driftNs, probeMinNs);
     maxNs = Math.min(maxNs + driftNs, probeMaxNs);
     double gapNs = minNs - maxNs;

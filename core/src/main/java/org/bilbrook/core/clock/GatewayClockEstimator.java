@@ -5,10 +5,8 @@ package org.bilbrook.core.clock;
  * #observeOrders} if it has new orders; the getters then apply to that frame. None of these
  * allocates. Not thread-safe.
  *
- * <p>The bound is at least the reported bound plus the size of the correction. With a true report
- * it therefore holds whatever the network does and whatever was learned. Without a report, or with
- * an untrusted one, it also covers the causal bracket and the jitter. See
- * journal/declared-bounds.md.
+ * <p>The bound always covers both the causal bracket and the report, so it holds if either is
+ * right, whatever was learned and whatever the status. See journal/declared-bounds.md.
  */
 public final class GatewayClockEstimator {
   /** How often an ingress sends a timestamp on a standby connection. */
@@ -21,9 +19,6 @@ public final class GatewayClockEstimator {
   private static final long MAX_UNFITTED_OFFSET_NS = 1_000_000_000;
 
   private static final int WARM_PROBE_COUNT = 16;
-
-  /** A smaller jump between two readings is taken for noise. */
-  private static final double MIN_STEP_NS = 10_000;
 
   private static final double STAMP_POSITION_GAIN = 1.0 / 64;
   private static final double ORDER_RATE_TIME_CONSTANT_NS = 500e6;
@@ -63,9 +58,6 @@ public final class GatewayClockEstimator {
 
   /** The part of {@link #fittedOffsetNs} that the correction includes. */
   private long marketOffsetNs;
-
-  /** Whether a narrow causal bracket has agreed with {@link #fittedOffsetNs}. */
-  private boolean isMarketOffsetConfirmed;
 
   private long maxUplinkDelayNs = -1;
   private long excessDelayNs;
@@ -343,7 +335,6 @@ public final class GatewayClockEstimator {
     }
     hasProbe = true;
     nowNs = receiveTimeNs;
-    isMarketOffsetConfirmed &= fittedOffsetNs == worker.getFit().getMarketOffsetNs();
     fittedOffsetNs = worker.getFit().getMarketOffsetNs();
     marketOffsetNs = fittedOffsetNs - worker.getOffsetLagNs(nowNs);
   }
@@ -432,51 +423,24 @@ public final class GatewayClockEstimator {
 
   /** The frame's orders may precede a change of the error, so {@code errorChangeNs} is covered. */
   private long computeBoundNs(double errorChangeNs) {
+    double fittedErrorNs = (double) (correctionNs - fittedOffsetNs);
+    // A stamp and the reading that restarted the filter can be outliers on opposite sides.
+    double outlierNs =
+        Math.max(
+            3 * estimator.readings.getOutlierNs(), 2 * estimator.readings.outliers.getMaxSizeNs());
+    double jitterNs =
+        1.5 * getExtentNs()
+            + Math.min(outlierNs, 3.0 * settings.maxWindowNs())
+            + Math.abs(estimator.getReadingJitterNs());
+    double causalRadiusNs = estimator.getCausalRadiusNs(fittedErrorNs) + jitterNs + errorChangeNs;
+    // A report is relative to the firms' time, and a bound to market time.
     double reportedNs = estimator.getReportedBoundNs();
-    boolean hasReport = !Double.isInfinite(reportedNs);
-    double radiusNs =
-        hasReport
-            ? Math.max(
-                reportedNs + Math.abs(errorNs) + estimator.shift.getUnfollowedShiftNs(reportedNs),
-                3 * estimator.jitter.getDeviationNs())
+    double reportRadiusNs =
+        Double.isFinite(reportedNs)
+            ? reportedNs + Math.abs(fittedErrorNs) + worker.getFit().getBoundMarginNs()
             : 0;
-    // One reading does not refute a report, but it may follow a step. The orders before the step
-    // can be assigned the times of those after it, so their bound must not wait for the flag.
-    double predictionErrorNs = Math.abs(estimator.getReadingJitterNs()) + errorChangeNs;
-    if (predictionErrorNs > Math.min(reportedNs, 2 * getExtentNs() + MIN_STEP_NS)) {
-      radiusNs += predictionErrorNs + getExtentNs();
-    }
-    // A report is relative to the gateways' time and a bracket to market time. Until the offset
-    // between those is known, only a bound that covers both is comparable with every other.
-    // A first fit from stalled frames can be far off, which only a narrow bracket would show.
-    double bracketNs =
-        Math.max(estimator.getMaxErrorNs() - errorNs, errorNs - estimator.getMinErrorNs());
-    isMarketOffsetConfirmed |=
-        worker.getFit().isFitted() && bracketNs <= (double) settings.getMaxBracketNs();
-    boolean isReportComparable =
-        hasReport
-            && isMarketOffsetConfirmed
-            && worker.areReportsComparable()
-            && !jumps.isJumpUnattributed();
-    if (!isReportComparable || degradation.isReportUntrusted() || status.isFlagged()) {
-      // A stamp and the reading that restarted the filter can be outliers on opposite sides.
-      double outlierNs =
-          Math.max(
-              3 * estimator.readings.getOutlierNs(),
-              2 * estimator.readings.outliers.getMaxSizeNs());
-      double jitterNs =
-          1.5 * getExtentNs()
-              + Math.min(outlierNs, 3.0 * settings.maxWindowNs())
-              + Math.abs(estimator.getReadingJitterNs());
-      radiusNs =
-          Math.max(
-              radiusNs,
-              estimator.getCausalRadiusNs(errorNs)
-                  + jitterNs
-                  + errorChangeNs
-                  + backdating.getExcessNs());
-    }
-    double totalNs = Math.ceil(radiusNs + worker.getDisagreementNs()) + 1;
+    double totalNs =
+        Math.ceil(Math.max(causalRadiusNs + backdating.getExcessNs(), reportRadiusNs)) + 1;
     return totalNs < MAX_BOUND_NS ? (long) totalNs : MAX_BOUND_NS;
   }
 

@@ -108,10 +108,6 @@ public final class MarketFit {
     return marketOffset.getBoundMarginNs();
   }
 
-  boolean isUncertaintyProven() {
-    return marketOffset.isProven();
-  }
-
   boolean isFitted() {
     return isFitted;
   }

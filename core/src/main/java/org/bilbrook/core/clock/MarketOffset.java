@@ -13,8 +13,7 @@ import org.apache.commons.math3.stat.StatUtils;
  * The firms' consensus minus market time. See journal/market-offset.md.
  *
  * @param uncertaintyNs how far causality lets the true consensus be from {@code offsetNs}
- * @param isProven whether reported bounds prove {@code uncertaintyNs}. Otherwise it is an estimate,
- *     and a bound that rests on a report must also cover market time
+ * @param isProven whether reported bounds prove {@code uncertaintyNs}. Otherwise it is an estimate
  */
 record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
   static final MarketOffset INITIAL = new MarketOffset(0, 100_000, false);
@@ -52,7 +51,7 @@ record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
     return createWithUncertainty(voters, offsetNs);
   }
 
-  /** Returns what a bound that rests on the causal bracket adds for the uncertainty. */
+  /** Returns what a bound that rests on a report adds for the uncertainty. */
   long getBoundMarginNs() {
     return isProven ? uncertaintyNs : Math.min(uncertaintyNs, MAX_SINGLE_FIRM_UNCERTAINTY_NS);
   }

@@ -230,7 +230,6 @@ final class OffsetEstimator {
   double getCausalRadiusNs(double errorNs) {
     return slewProofBracket.getRadiusNs(errorNs + fit.getMarketOffsetNs() - readings.getOffsetNs())
         + marketBoundNs
-        + worker.getBoundMarginNs()
         + worker.getCommonJumpNs();
   }
 

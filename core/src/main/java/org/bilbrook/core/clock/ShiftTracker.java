@@ -413,19 +413,6 @@ final class ShiftTracker {
         getClockShare() * (shiftNs + weight * (envelope.getShiftNs(localOffsetNs) - shiftNs)));
   }
 
-  /**
-   * Returns the magnitude of the shift that the correction lacks: a proven one that the filter has
-   * not followed, as under noise, or one against the peers that queueing could also explain.
-   */
-  double getUnfollowedShiftNs(double reportedBoundNs) {
-    double shiftNs = Math.max(Math.abs(proven.getShiftNs()), hasPeers ? Math.abs(getShiftNs()) : 0);
-    // A young baseline may never have seen an empty queue.
-    return shiftNs > Math.max(MIN_SHIFT_NS, reportedBoundNs / 2)
-            && baseline.getBlockCount() >= MATURE_BLOCK_COUNT
-        ? Math.max(0, shiftNs - Math.abs(getClockShiftNs()))
-        : 0;
-  }
-
   /** Returns how much further the clock has provably fallen behind than the filter shows. */
   double getUnfollowedLeadNs() {
     return proven.getShiftNs() < 0

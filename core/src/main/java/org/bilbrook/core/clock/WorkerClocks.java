@@ -12,9 +12,6 @@ public final class WorkerClocks {
   /** Longer than workers can disagree about the market offset while both are sources. */
   private static final long OFFSET_TRANSITION_NS = 3_000_000_000L;
 
-  /** Longer than another source can still hold a fit that precedes this worker's first. */
-  private static final long FIRST_FIT_TRANSITION_NS = 1_000_000_000;
-
   /** A smaller movement of market time since a fit is within the fit's own uncertainty. */
   private static final long MAX_STALE_FIT_ERROR_NS = 20_000;
 
@@ -76,15 +73,8 @@ public final class WorkerClocks {
   private boolean hasImpliedOffset;
   private long blockStartNs;
   private long blockNumber;
-  private long firstFitEndNs = Long.MAX_VALUE;
-  private long offsetChangeNs;
   private long offsetChangeTimeNs;
   private long initialOffsetLagNs;
-
-  // Until these times, another worker can still hold a fit whose uncertainty is unproven or proven.
-  private long unprovenFitEndNs = Long.MIN_VALUE;
-  private long provenFitEndNs = Long.MIN_VALUE;
-  private long provenMarginNs;
 
   /** Creates the state of the worker {@code workerId}, which is unique in the cluster. */
   public WorkerClocks(int workerId, ClockSettings settings) {
@@ -101,19 +91,10 @@ public final class WorkerClocks {
   public void setFit(MarketFit newFit, long marketTimeNs) {
     long changeNs = Math.abs(newFit.getMarketOffsetNs() - fit.getMarketOffsetNs());
     if (changeNs != 0) {
-      offsetChangeNs = Math.min(getOffsetChangeNs() + changeNs, 2 * settings.getMaxBracketNs());
       long lagNs =
           getOffsetLagNs(marketTimeNs) + newFit.getMarketOffsetNs() - fit.getMarketOffsetNs();
       initialOffsetLagNs = fit.isFitted() && Math.abs(lagNs) <= MAX_OFFSET_LAG_NS ? lagNs : 0;
       offsetChangeTimeNs = marketTimeNs;
-    }
-    if (!fit.isFitted()) {
-      firstFitEndNs = marketTimeNs + FIRST_FIT_TRANSITION_NS;
-    } else if (fit.isUncertaintyProven()) {
-      provenFitEndNs = marketTimeNs + OFFSET_TRANSITION_NS;
-      provenMarginNs = fit.getBoundMarginNs();
-    } else {
-      unprovenFitEndNs = marketTimeNs + OFFSET_TRANSITION_NS;
     }
     if (fit.isFitted() && !common.hasPeers()) {
       // Without peers, only the service hosts' wall clocks show how far market time has slewed.
@@ -145,7 +126,6 @@ public final class WorkerClocks {
         && Math.abs(changeNs) > MAX_STALE_FIT_ERROR_NS + marketBoundNs) {
       long maxSlewNs = (long) (MAX_MARKET_SLEW_RATE * ageNs);
       fit = fit.createUnfitted(Math.max(-maxSlewNs, Math.min(changeNs, maxSlewNs)));
-      firstFitEndNs = Long.MAX_VALUE;
     }
   }
 
@@ -204,43 +184,12 @@ public final class WorkerClocks {
     return initialOffsetLagNs - (long) Numbers.clampMagnitude((double) initialOffsetLagNs, slewNs);
   }
 
-  /**
-   * Returns how far the times of another worker can be from this one's, because it holds another
-   * market offset. A worker trusts reports only within a narrow causal bracket of market time,
-   * which limits the distance. See journal/declared-bounds.md.
-   */
-  long getDisagreementNs() {
-    return Math.max(getOffsetChangeNs(), Math.abs(getOffsetLagNs(blockStartNs)))
-        + (blockStartNs < firstFitEndNs ? settings.getMaxBracketNs() : 0);
-  }
-
-  /**
-   * Returns whether every worker's causal bounds also cover the gateways' time, so that a bound
-   * that rests on a report need not cover market time.
-   */
-  boolean areReportsComparable() {
-    return fit.isUncertaintyProven()
-        && !isFitOverdue
-        && commonJumpNs == 0
-        && blockStartNs >= unprovenFitEndNs;
-  }
-
-  /** Returns what a bound that rests on the causal bracket adds for the market offset's error. */
-  long getBoundMarginNs() {
-    boolean isProofRecent = !fit.isUncertaintyProven() && blockStartNs < provenFitEndNs;
-    return Math.max(fit.getBoundMarginNs(), isProofRecent ? provenMarginNs : 0);
-  }
-
   /** Records that {@code estimator} has a probe in the open block. */
   void recordProbe(GatewayClockEstimator estimator) {
     if (estimator.blockNumber != blockNumber) {
       estimator.blockNumber = blockNumber;
       activeEstimators.add(estimator);
     }
-  }
-
-  private long getOffsetChangeNs() {
-    return blockStartNs - offsetChangeTimeNs > OFFSET_TRANSITION_NS ? 0 : offsetChangeNs;
   }
 
   /** Uses the one vote of the estimator's firm, if the estimator can vote. */

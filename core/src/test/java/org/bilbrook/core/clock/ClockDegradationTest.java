@@ -205,9 +205,7 @@ class ClockDegradationTest {
     gateway.runUntil(17);
     assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
     assertEquals(0, gateway.flaggedViolationCount);
-
-    gateway.runUntil(80);
-    assertEquals(45_000 + 20_000, (double) gateway.estimator.getBoundNs(), 2_000);
+    gateway.assertBoundIsNarrow();
   }
 
   @ParameterizedTest

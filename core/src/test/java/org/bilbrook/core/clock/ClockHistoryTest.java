@@ -153,7 +153,7 @@ class ClockHistoryTest {
   }
 
   @Test
-  void reportStaysUntrustedFor60SecondsAcrossHandovers() {
+  void boundCoversBracketAfterRepairAcrossHandovers() {
     refuteClock(-500);
     gateway.offsetUs = timeS -> 0;
     for (int index = 0; index < 11; index++) {
@@ -164,7 +164,7 @@ class ClockHistoryTest {
     }
     market.runFor(6);
 
-    assertEquals(20_000, (double) gateway.estimator.getBoundNs(), 5_000);
+    gateway.assertBoundIsNarrow();
   }
 
   @Test

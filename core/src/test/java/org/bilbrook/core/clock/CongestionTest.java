@@ -59,7 +59,8 @@ class CongestionTest {
 
       assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
       assertTrue(gateway.maxResidualUs < 20, "seed " + seed + ": " + gateway.maxResidualUs);
-      assertTrue(gateway.getMeanBoundUs() < 70, "seed " + seed + ": " + gateway.getMeanBoundUs());
+      assertEquals(0, gateway.violationCount);
+      gateway.assertBoundIsNarrow();
     }
   }
 

@@ -42,7 +42,7 @@ class GatewayClockEstimatorTest {
         new SimulatedGateway(1, new ClockSettings(60_000, 1_000_000_000, false));
     gateway.runUntil(1);
 
-    assertEquals(100_000, gateway.getMeanBoundUs(), 5_000);
+    assertTrue(gateway.getMeanBoundUs() < 300, "bound " + gateway.getMeanBoundUs());
   }
 
   /**
@@ -140,11 +140,37 @@ class GatewayClockEstimatorTest {
   }
 
   @Test
-  void healthyBoundIsReportPlusCorrection() {
+  void boundCoversWideReportPlusCorrection() {
     SimulatedGateway gateway = createGateway(5);
+    gateway.reportedBoundUs = timeS -> 2_000;
     runWarmUp(gateway);
 
-    assertEquals(45_000 + 20_000, (double) gateway.estimator.getBoundNs(), 2_000);
+    assertTrue(gateway.estimator.getBoundNs() >= 2_000_000 + gateway.estimator.getErrorNs());
+    gateway.assertBoundIsNarrow();
+  }
+
+  /** The clock is wrong from its logon, then slews and steps, and always reports 20 us. */
+  @Property(tries = 150, seed = "3")
+  void boundHoldsWithFalseReport(@ForAll long seed) {
+    SimulatedGateway gateway = createGateway(seed);
+    Random random = new Random(seed ^ 0x5DEECE66DL);
+    double uplinkUs = random.nextDouble(10, 2_000);
+    double downlinkUs = random.nextDouble(10, 2_000);
+    double stepUs = random.nextDouble(-1_000, 1_000);
+    double stepTimeS = random.nextDouble(4);
+    var slewUs =
+        createRamp(
+            random.nextDouble(-800, 800),
+            random.nextDouble(-800, 800),
+            random.nextDouble(3),
+            0.02 * Math.pow(100, random.nextDouble()));
+    gateway.offsetUs = timeS -> slewUs.applyAsDouble(timeS) + (timeS < stepTimeS ? 0 : stepUs);
+    gateway.reportedBoundUs = timeS -> 20;
+    gateway.uplinkUs = timeS -> uplinkUs;
+    gateway.downlinkUs = timeS -> downlinkUs;
+    gateway.runUntil(5);
+
+    assertEquals(0, gateway.violationCount);
   }
 
   @ParameterizedTest

@@ -80,7 +80,7 @@ class GoodClockTest {
 
     market.gateways.forEach(each -> assertTrue(Double.isNaN(each.firstFlagTimeS)));
     assertTrue(market.maxIntervalGapNs <= 0, "maxIntervalGapNs " + market.maxIntervalGapNs);
-    assertTrue(gateway.estimator.getBoundNs() < 60_000, "bound " + gateway.estimator.getBoundNs());
+    gateway.assertBoundIsNarrow();
   }
 
   @Test
@@ -123,7 +123,7 @@ class GoodClockTest {
 
     market.gateways.forEach(each -> assertTrue(Double.isNaN(each.firstFlagTimeS)));
     assertTrue(market.maxIntervalGapNs <= 0, "maxIntervalGapNs " + market.maxIntervalGapNs);
-    assertTrue(gateway.estimator.getBoundNs() < 40_000, "bound " + gateway.estimator.getBoundNs());
+    gateway.assertBoundIsNarrow();
   }
 
   @Test

@@ -41,11 +41,10 @@ class KnownClockIssuesTest {
     runDriftBehindQueues(market.gateways);
 
     assertEquals(0, gateway.violationCount);
-    assertEquals(45, market.gateways.get(1).getMeanBoundUs(), 3);
+    market.gateways.get(1).assertBoundIsNarrow();
   }
 
   @Test
-  @ExpectedFailure("journal/bug-quiet-drift-before-flag.md")
   void driftBehindOwnStandingQueueStaysWithinDeclaredBounds() {
     runDriftBehindQueues(List.of(gateway));
 

@@ -385,7 +385,7 @@ class MarketFitTest {
   }
 
   @Test
-  void reportsCountWhileUncertainMarketTimeIsAheadOfUtc() {
+  void boundsCoverUncertainMarketTimeThatIsAheadOfUtc() {
     addGateways(12, 45);
     utcOffsetNs = -1_900_000;
     for (SimulatedGateway gateway : gateways) {
@@ -394,8 +394,8 @@ class MarketFitTest {
     }
     runWarmUp();
 
-    gateways.forEach(
-        gateway -> assertEquals(60_000, (double) gateway.estimator.getBoundNs(), 20_000));
+    gateways.forEach(gateway -> assertTrue(gateway.estimator.getBoundNs() > 2_000_000));
+    gateways.forEach(SimulatedGateway::assertBoundIsNarrow);
   }
 
   /** Large frames or another client make a round trip a little longer than its peers'. */

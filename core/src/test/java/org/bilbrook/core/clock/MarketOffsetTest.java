@@ -1,7 +1,6 @@
 package org.bilbrook.core.clock;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +35,7 @@ class MarketOffsetTest {
       if (gapNs > 0) {
         conflicts.add("seed %d: %d ns apart at %.2f s".formatted(seed, gapNs, market.timeS));
       } else {
-        assertTrue(market.getMinBoundNs() < 200_000, "bounds stayed wide with seed " + seed);
+        market.gateways.forEach(SimulatedGateway::assertBoundIsNarrow);
       }
     }
     assertEquals(List.of(), conflicts);
@@ -123,10 +122,6 @@ class MarketOffsetTest {
         minEndNs = Math.min(minEndNs, gateway.minIntervalEndNs);
       }
       return maxStartNs - minEndNs;
-    }
-
-    long getMinBoundNs() {
-      return gateways.stream().mapToLong(each -> each.estimator.getBoundNs()).min().orElseThrow();
     }
 
     private void injectFault() {

@@ -25,7 +25,7 @@ class MarketUncertaintyTest {
     gateway.clearStatistics();
     market.runFor(5);
 
-    assertTrue(gateway.getMeanBoundUs() < 400, "bound " + gateway.getMeanBoundUs());
+    gateway.assertBoundIsNarrow();
     assertIntervalsIntersect();
   }
 
@@ -80,7 +80,7 @@ class MarketUncertaintyTest {
     market.runFor(6);
 
     assertEquals(Set.of(ClockStatus.COLD, ClockStatus.HEALTHY), gateway.statuses);
-    assertEquals(20_000, (double) gateway.estimator.getBoundNs(), 3_000);
+    gateway.assertBoundIsNarrow();
     assertIntervalsIntersect();
   }
 
@@ -112,7 +112,7 @@ class MarketUncertaintyTest {
     SimulatedGateway reporter = market.addGateway(1, 0, 20, 900);
     market.runFor(6);
 
-    assertEquals(20_000, (double) reporter.estimator.getBoundNs(), 3_000);
+    reporter.assertBoundIsNarrow();
   }
 
   @Test
@@ -122,7 +122,7 @@ class MarketUncertaintyTest {
     SimulatedGateway reporter = market.addGateway(1, 0, 20, 60);
     market.runFor(5);
 
-    assertEquals(20_000, (double) reporter.estimator.getBoundNs(), 3_000);
+    reporter.assertBoundIsNarrow();
   }
 
   private void assertIntervalsIntersect() {

@@ -1,5 +1,7 @@
 package org.bilbrook.core.clock;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -163,6 +165,25 @@ final class SimulatedGateway {
 
   double getMeanBoundUs() {
     return boundSumUs / orderCount;
+  }
+
+  /** Asserts that the bound is within 25% of what the report and the last probe alone prove. */
+  void assertBoundIsNarrow() {
+    double correctionNs = (double) estimator.getCorrectionNs();
+    double causalNs =
+        1e9 * Math.max(arrivalS - timeS, echoArrivalS - echoTimeS)
+            + CausalBracket.MAX_SLEW_RATE * probe.getHeldNs()
+            + Math.abs(correctionNs - 1e3 * offsetUs.applyAsDouble(timeS))
+            + 8e3 * jitterUs.applyAsDouble(timeS)
+            + nodeBoundNs;
+    long reportNs =
+        probe.getReportedBoundNs()
+            + Math.abs(estimator.getCorrectionNs() - worker.getFit().getMarketOffsetNs())
+            + worker.getFit().getBoundMarginNs();
+    double limitNs = 1.25 * Math.max(causalNs, (double) reportNs);
+    assertTrue(
+        estimator.getBoundNs() <= limitNs,
+        "bound " + estimator.getBoundNs() + " ns exceeds " + limitNs + " ns");
   }
 
   private void fitAmongGoodClocks() {

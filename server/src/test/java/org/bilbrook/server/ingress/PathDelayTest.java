@@ -74,7 +74,7 @@ class PathDelayTest {
     assertEquals(gateway.refusals.size(), fixture.countRefusals());
     List<Committed> feed = fixture.leader.readFeed();
     for (Committed order : feed.subList(initialFeedLength, feed.size())) {
-      assertTrue(order.declaredBoundNs() < 4 * gateway.reportedBoundNs, order.toString());
+      assertTrue(order.declaredBoundNs() < MILLISECOND_NS, order.toString());
     }
   }
 
