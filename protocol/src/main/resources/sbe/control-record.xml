@@ -6,7 +6,7 @@
   sinceVersion, and raise the version. The id equals that of sequencer.xml, but the versions are independent.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.control" id="1" version="3" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.control" id="1" version="4" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="SessionRecord" id="40" description="Replaces a gateway's session; sessionId 0 closes it">
@@ -43,6 +43,12 @@
   <sbe:message name="ConfirmationRecord" id="47" sinceVersion="3" description="A gateway's confirmation of its outcomes, for which no later outcome block is due">
     <field name="gatewayId" id="1" type="uint16"/>
     <field name="confirmedGatewaySequence" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OutcomeIndexRecord" id="60" sinceVersion="4" description="Periodic. Each gateway's first sequence number without an outcome, after this entry; 1 for a gateway that is not listed">
+    <group name="gateways" id="1">
+      <field name="gatewayId" id="2" type="uint16"/>
+      <field name="nextGatewaySequence" id="3" type="int64"/>
+    </group>
   </sbe:message>
   <sbe:message name="RestorePointRecord" id="48" sinceVersion="3" description="In the first entry after a restore or forced recovery: the last sequence number that it kept">
     <field name="epoch" id="1" type="int64"/>

@@ -106,9 +106,11 @@
     <field name="isClockDoubtful" id="2" type="Flag"/>
     <field name="requiredFrameIntervalNs" id="3" type="int32"/>
   </sbe:message>
-  <sbe:message name="OutcomeQuery" id="13" description="Forwards a gateway's OutcomeRequest">
+  <sbe:message name="OutcomeQuery" id="13" description="To any replica: forwards a gateway's OutcomeRequest, whose outcomes are released">
     <field name="gatewayId" id="1" type="uint16"/>
-    <field name="sessionId" id="2" type="int64"/>
+    <field name="queryId" id="2" type="int64"/>
+    <field name="firmId" id="5" type="int32" description="Firms take turns"/>
+    <field name="epoch" id="6" type="int64"/>
     <field name="firstGatewaySequence" id="3" type="int64"/>
     <field name="endGatewaySequence" id="4" type="int64" description="Exclusive"/>
   </sbe:message>
@@ -165,7 +167,8 @@
   </sbe:message>
   <sbe:message name="OutcomeReply" id="27" description="Answers an OutcomeQuery with a prefix of its range. Outcome blocks follow, to the end of the message">
     <field name="gatewayId" id="1" type="uint16"/>
-    <field name="sessionId" id="2" type="int64"/>
+    <field name="queryId" id="2" type="int64"/>
+    <field name="isAvailable" id="4" type="Flag" description="NO if this replica cannot read the first outcome, although another may"/>
     <field name="firstGatewaySequence" id="3" type="int64" description="Above the requested one if retention has deleted outcomes"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -2,6 +2,8 @@ package org.bilbrook.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -30,16 +32,20 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
   private static final int MAX_PERMIT_COUNT = 2048;
   private static final int OUTCOMES_PER_ADDED_PERMIT = 16;
   private static final int FLUSH_LENGTH = 8192;
+  private static final int MAX_QUEUED_STORED_COUNT = 64 * 1024;
 
   private final Semaphore permits = new Semaphore(INITIAL_PERMIT_COUNT);
   private final AtomicInteger queuedCount = new AtomicInteger();
   private final AtomicLong refusedCount = new AtomicLong();
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
+  private final Queue<String> expiredRanges = new ConcurrentLinkedQueue<>();
   private final StringBuilder lines = new StringBuilder();
   private final PrintWriter output;
-  private final boolean isPrintingUnconfirmed;
+  private final boolean isPrintingEarlierOutcomes;
   private final BiPredicate<Long, RefusalReason> resubmission;
+  private volatile long lastReceivedSequence;
   private volatile long lastWrittenSequence;
+  private volatile long firstUnwrittenSequence;
   private volatile boolean hasOutputFailed;
   private volatile @Nullable String stopReason;
   private long lastQueuedSequence;
@@ -51,11 +57,11 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
    */
   OutcomePrinter(
       PrintWriter output,
-      boolean isPrintingUnconfirmed,
+      boolean isPrintingEarlierOutcomes,
       BiPredicate<Long, RefusalReason> resubmission) {
     this.resubmission = resubmission;
     this.output = output;
-    this.isPrintingUnconfirmed = isPrintingUnconfirmed;
+    this.isPrintingEarlierOutcomes = isPrintingEarlierOutcomes;
     // Starts the thread now, instead of on the client's thread with the first outcome.
     executor.execute(output::flush);
   }
@@ -70,8 +76,22 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
     if (hasOutputFailed) {
       throw new IOException(
           BilbrookCommand.OUTPUT_ERROR_MESSAGE
-              + "; run 'submit --unconfirmed' next to get the missing outcomes");
+              + "; run 'submit --outcomes-from "
+              + firstUnwrittenSequence
+              + "' next to get the missing outcomes");
     }
+  }
+
+  /** Throws if retention has deleted a requested outcome. */
+  void checkRetention() throws IOException {
+    if (!expiredRanges.isEmpty()) {
+      throw new IOException(
+          "the log no longer retains the outcomes of orders " + String.join(", ", expiredRanges));
+    }
+  }
+
+  long getLastReceivedSequence() {
+    return lastReceivedSequence;
   }
 
   /** Throws if the client has reached a final state. */
@@ -115,6 +135,16 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
   }
 
   @Override
+  public void onOutcomesExpired(long firstGatewaySequence, long endGatewaySequence) {
+    expiredRanges.add(firstGatewaySequence + " to " + (endGatewaySequence - 1));
+  }
+
+  @Override
+  public boolean isReadyForStoredOutcomes() {
+    return queuedCount.get() < MAX_QUEUED_STORED_COUNT;
+  }
+
+  @Override
   public void onClockStatus(ClockStatus status) {
     executor.execute(() -> System.err.println("bilbrook: clock: " + status.getReason()));
   }
@@ -138,14 +168,18 @@ final class OutcomePrinter implements GatewayListener, AutoCloseable {
   }
 
   private void enqueueOutcome(long gatewaySequence, Supplier<String> outcome) {
+    lastReceivedSequence = gatewaySequence;
     boolean isOwn = gatewaySequence >= firstOwnSequence;
-    if (!isOwn && !isPrintingUnconfirmed) {
+    if (!isOwn && !isPrintingEarlierOutcomes) {
       return;
     }
     lastQueuedSequence = gatewaySequence;
     queuedCount.incrementAndGet();
     executor.execute(
         () -> {
+          if (lines.isEmpty() && !hasOutputFailed) {
+            firstUnwrittenSequence = gatewaySequence;
+          }
           lines.append(
               "{\"gateway_sequence\":" + gatewaySequence + ",\"outcome\":" + outcome.get() + "}\n");
           if (queuedCount.decrementAndGet() == 0 || lines.length() >= FLUSH_LENGTH) {

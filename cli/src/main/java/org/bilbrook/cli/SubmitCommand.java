@@ -60,6 +60,13 @@ final class SubmitCommand implements Callable<Integer> {
   private boolean isPrintingUnconfirmed;
 
   @Option(
+      names = "--outcomes-from",
+      paramLabel = "N",
+      description =
+          "First print the outcomes from this gateway sequence number on, confirmed or not.")
+  private @Nullable Long outcomesFrom;
+
+  @Option(
       names = "--rate",
       paramLabel = "N",
       description = "Most orders a second, for a firm with a rate limit; default: 0, no limit.")
@@ -78,29 +85,70 @@ final class SubmitCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--rate must not be negative, but is " + maxOrdersPerSecond);
     }
+    if (outcomesFrom != null && outcomesFrom < 1) {
+      throw new IllegalArgumentException(
+          "--outcomes-from must be at least 1, but is " + outcomesFrom);
+    }
+    if (outcomesFrom != null && isPrintingUnconfirmed) {
+      throw new IllegalArgumentException(
+          "--outcomes-from and --unconfirmed are mutually exclusive");
+    }
     Credentials credentials = Credentials.load(Objects.requireNonNull(credentialsFile));
     GatewaySettings settings =
         (gatewayId == null
                 ? GatewaySettings.create(credentials)
                 : GatewaySettings.create(credentials, gatewayId))
             .withLogonTimeout(timeout)
+            .withOutcomesFrom(outcomesFrom == null ? 0 : outcomesFrom)
             // The printer's permits keep the first frames short instead.
             .withWarmUpTime(Duration.ZERO);
     // A resubmission would count against the rate limit.
     var printer =
         new OutcomePrinter(
             new PrintWriter(System.out, false, StandardCharsets.UTF_8),
-            isPrintingUnconfirmed,
+            isPrintingUnconfirmed || outcomesFrom != null,
             maxOrdersPerSecond == 0 ? resubmitter::tryResubmitOrder : (_, _) -> false);
     try (printer;
         var client =
             GatewayClient.connect(isPublisher ? settings.asPublisher() : settings, printer)) {
+      awaitEarlierOutcomes(client, printer);
       superviseSubmission(client, printer);
     } catch (TimeoutException e) {
       throw new IOException(e.getMessage(), e);
     }
     printer.checkOutput();
+    printer.checkRetention();
     return printer.getRefusedCount() == 0 ? 0 : 1;
+  }
+
+  /** Waits for an earlier client's outcomes. The timeout applies only while none can be printed. */
+  private void awaitEarlierOutcomes(GatewayClient client, OutcomePrinter printer)
+      throws IOException, InterruptedException, TimeoutException {
+    long receivedSequence = 0;
+    long progressTimeNs = System.nanoTime();
+    while (!tryAwaitOutcomes(client)) {
+      printer.checkOutput();
+      if (printer.getLastReceivedSequence() > receivedSequence
+          || !printer.isReadyForStoredOutcomes()) {
+        receivedSequence = printer.getLastReceivedSequence();
+        progressTimeNs = System.nanoTime();
+      } else if (System.nanoTime() - progressTimeNs > timeout.toNanos()) {
+        throw new TimeoutException(
+            "no outcome of an earlier client has arrived for %d ms; the client is %s"
+                .formatted(timeout.toMillis(), client.getState()));
+      }
+    }
+    printer.checkRetention();
+  }
+
+  private static boolean tryAwaitOutcomes(GatewayClient client)
+      throws IOException, InterruptedException {
+    try {
+      client.awaitOutcomes(Duration.ofMillis(SUPERVISION_INTERVAL_MS));
+      return true;
+    } catch (TimeoutException e) {
+      return false;
+    }
   }
 
   /** Submits on another thread, because a read of the input can block without limit. */

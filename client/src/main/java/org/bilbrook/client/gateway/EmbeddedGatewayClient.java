@@ -10,9 +10,7 @@ import org.bilbrook.client.clock.ProbeSampler;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.DisconnectCode;
-import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
-import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.gateway.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
 import org.bilbrook.transport.Connection;
@@ -44,8 +42,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private final ProbeSampler sampler;
   private final OrderBuffer orders;
   private final FrameSender sender;
-
-  private final OutcomeBlock outcomeBlock = new OutcomeBlock();
+  private final OutcomeReceiver outcomes;
 
   private GatewayState state = GatewayState.CONNECTING;
 
@@ -54,8 +51,6 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   private ClockStatus clockStatus = ClockStatus.COLD;
   private boolean hasLoggedOn;
-  private long nextOutcomeSequence;
-  private long confirmedSequence;
   private volatile boolean isCloseRequested;
 
   /**
@@ -74,6 +69,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     connector = new IngressConnector(settings, network, random, new SessionListener());
     sampler = new ProbeSampler(settings.clockSource(), clock, network.getUnslewedClock());
     orders = new OrderBuffer(settings.maxBufferedBytes());
+    outcomes = new OutcomeReceiver(orders, this.listener, this::canDeliverOutcomes);
     sender = new FrameSender(orders, sampler, clock, random);
     sender.setIntervals(DEFAULT_FRAME_INTERVAL_NS, DEFAULT_FRAME_INTERVAL_NS, clock.nanoTime());
   }
@@ -143,7 +139,8 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     int workCount = 0;
     Connection connection = connector.getConnection();
     if (state == GatewayState.LOGGED_ON && connection != null) {
-      sender.sendFrames(connection, advanceConfirmedSequence(), nowNs);
+      sender.sendFrames(connection, outcomes.advanceConfirmedSequence(), nowNs);
+      outcomes.sendDueRequest(connection);
       workCount++;
     }
     return workCount + connector.doWork(nowNs);
@@ -180,7 +177,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   /** Returns the number of orders whose outcome has not been delivered. */
   public long getOutstandingCount() {
-    return orders.getNextSequence() - nextOutcomeSequence;
+    return orders.getNextSequence() - outcomes.getNextSequence();
   }
 
   /** Returns the node name of the ingress that the client uses or tries. */
@@ -212,7 +209,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     Connection connection = connector.getConnection();
     if (state == GatewayState.LOGGED_ON && connection != null) {
       sender.switchToStream(0, clock.nanoTime());
-      sender.sendFrames(connection, advanceConfirmedSequence(), clock.nanoTime());
+      sender.sendFrames(connection, outcomes.advanceConfirmedSequence(), clock.nanoTime());
     }
     stopClient(GatewayState.CLOSED, "closed by the application");
   }
@@ -252,12 +249,6 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     }
   }
 
-  private long advanceConfirmedSequence() {
-    long limit = Math.min(nextOutcomeSequence - 1, listener.getConfirmationLimit());
-    confirmedSequence = Math.max(confirmedSequence, limit);
-    return confirmedSequence;
-  }
-
   private void stopClient(GatewayState finalState, String reason) {
     if (!state.isFinal()) {
       connector.close();
@@ -279,17 +270,22 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     long firstUnconfirmed = message.firstUnconfirmedGatewaySequence();
     boolean isFirstLogon = !hasLoggedOn;
     if (isFirstLogon) {
+      if (settings.outcomesFrom() > nextSequence) {
+        stopClient(
+            GatewayState.REJECTED,
+            "outcomes are requested from %d, but the gateway's next order is %d"
+                .formatted(settings.outcomesFrom(), nextSequence));
+        return;
+      }
       orders.startAt(nextSequence);
-      nextOutcomeSequence = firstUnconfirmed;
+      outcomes.startAt(settings.outcomesFrom() == 0 ? firstUnconfirmed : settings.outcomesFrom());
       hasLoggedOn = true;
-
-    } else if (nextSequence < nextOutcomeSequence
-        || nextSequence > orders.getNextSequence()
-        || firstUnconfirmed > nextOutcomeSequence) {
+    } else if (nextSequence < outcomes.getNextSequence()
+        || nextSequence > orders.getNextSequence()) {
       stopClient(
           GatewayState.REJECTED,
           "the log continues at gateway sequence %d, but this client has outcomes below %d and orders below %d"
-              .formatted(nextSequence, nextOutcomeSequence, orders.getNextSequence()));
+              .formatted(nextSequence, outcomes.getNextSequence(), orders.getNextSequence()));
       return;
     }
     orders.rewindTo(nextSequence);
@@ -302,6 +298,10 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     }
     if (!state.isFinal()) {
       listener.onStateChanged(state, connector.describeIngress());
+    }
+    Connection connection = connector.getConnection();
+    if (connection != null) {
+      outcomes.startSession(connection, firstUnconfirmed);
     }
   }
 
@@ -327,42 +327,13 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     }
   }
 
-  private void processOutcomes(DirectBuffer buffer, int offset, int limit) {
-    for (int blockOffset = offset;
-        blockOffset < limit && canDeliverOutcomes();
-        blockOffset += outcomeBlock.getLength()) {
-      OutcomeBlock block = outcomeBlock.wrap(buffer, blockOffset).checkLength(limit);
-      long firstSequence = block.getFirstGatewaySequence();
-      long endSequence = block.getNextGatewaySequence();
-      if (firstSequence > nextOutcomeSequence || endSequence > orders.getNextSequence()) {
-        throw new FormatException(
-            "outcomes [%d, %d) do not continue the outstanding orders [%d, %d)"
-                .formatted(
-                    firstSequence, endSequence, nextOutcomeSequence, orders.getNextSequence()));
-      }
-      deliverOutcomes(block, firstSequence, endSequence);
-    }
-    sender.recordReceivedBelow(nextOutcomeSequence);
-    orders.releaseBelow(nextOutcomeSequence);
+  private void releaseResolvedOrders() {
+    sender.recordReceivedBelow(outcomes.getNextSequence());
+    orders.releaseBelow(outcomes.getNextSequence());
   }
 
   private boolean canDeliverOutcomes() {
     return !state.isFinal() && !isCloseRequested;
-  }
-
-  private void deliverOutcomes(OutcomeBlock block, long firstSequence, long endSequence) {
-    while (nextOutcomeSequence < endSequence && canDeliverOutcomes()) {
-      long gatewaySequence = nextOutcomeSequence;
-      if (block.isRefusal()) {
-        listener.onRefused(gatewaySequence, block.getRefusalReason());
-      } else {
-        long sequence = block.getSequence((int) (gatewaySequence - firstSequence));
-        listener.onAcknowledged(gatewaySequence, sequence, block.getDeclaredBoundNs());
-      }
-      if (!listener.hasFailed()) {
-        nextOutcomeSequence++;
-      }
-    }
   }
 
   private final class SessionListener implements IngressConnector.Listener {
@@ -378,7 +349,15 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
     @Override
     public void onOutcomes(DirectBuffer buffer, int offset, int limit) {
-      processOutcomes(buffer, offset, limit);
+      outcomes.onOutcomes(buffer, offset, limit);
+      releaseResolvedOrders();
+    }
+
+    @Override
+    public void onStoredOutcomes(
+        Connection connection, long firstSequence, DirectBuffer buffer, int offset, int limit) {
+      outcomes.onStoredOutcomes(connection, firstSequence, buffer, offset, limit);
+      releaseResolvedOrders();
     }
 
     @Override

@@ -401,6 +401,16 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     @Override
+    public void onOutcomesExpired(long firstGatewaySequence, long endGatewaySequence) {
+      listener.onOutcomesExpired(firstGatewaySequence, endGatewaySequence);
+    }
+
+    @Override
+    public boolean isReadyForStoredOutcomes() {
+      return listener.isReadyForStoredOutcomes();
+    }
+
+    @Override
     public void onClockStatus(ClockStatus status) {
       listener.onClockStatus(status);
     }

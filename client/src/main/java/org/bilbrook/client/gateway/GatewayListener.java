@@ -25,13 +25,34 @@ public interface GatewayListener {
   void onRefused(long gatewaySequence, RefusalReason reason);
 
   /**
-   * The client's first logon was accepted. Outcomes that an earlier process of this gateway has not
-   * confirmed follow; that process may have received some of them.
+   * The client's first logon was accepted. The outcomes from {@link GatewaySettings#outcomesFrom}
+   * follow, or else those that an earlier process of this gateway has not confirmed; that process
+   * may have received some of them.
    *
    * @param nextGatewaySequence the number of the next order. An earlier process's orders from this
    *     number on were discarded
    */
   default void onLoggedOn(long nextGatewaySequence) {}
+
+  /**
+   * Retention has deleted the outcomes in {@code [firstGatewaySequence, endGatewaySequence)}. If
+   * this method returns, the later outcomes follow.
+   *
+   * @throws IllegalStateException unless it is overridden, so that the client stops at the gap
+   */
+  default void onOutcomesExpired(long firstGatewaySequence, long endGatewaySequence) {
+    throw new IllegalStateException(
+        "the log no longer retains the outcomes of orders %d to %d"
+            .formatted(firstGatewaySequence, endGatewaySequence - 1));
+  }
+
+  /**
+   * Returns whether the client may request further outcomes from the log. A listener that queues
+   * outcomes for another thread returns false while its queue is long.
+   */
+  default boolean isReadyForStoredOutcomes() {
+    return true;
+  }
 
   /** The service flagged the gateway's clock, changed the cause, or cleared the flag. */
   default void onClockStatus(ClockStatus status) {}

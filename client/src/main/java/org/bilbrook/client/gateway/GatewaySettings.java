@@ -26,6 +26,8 @@ import org.bilbrook.transport.TlsMaterial;
  * @param logonTimeout how long {@link GatewayClient#connect} waits for the first logon
  * @param warmUpTime how long after the JVM's first logon {@link GatewayClient#connect} returns at
  *     the earliest. Until then compilation delays frames, so that bursts are refused
+ * @param outcomesFrom the first gateway sequence number whose outcome the listener receives, or 0
+ *     for the first unconfirmed one
  * @param receipt the last {@link GatewayClient#getReceipt} of an earlier process, or empty
  */
 public record GatewaySettings(
@@ -39,7 +41,8 @@ public record GatewaySettings(
     long maxBufferedBytes,
     Duration logonTimeout,
     Duration warmUpTime,
-    String receipt) {
+    String receipt,
+    long outcomesFrom) {
   private static final long DEFAULT_MAX_BUFFERED_BYTES = 128L << 20;
   private static final Duration DEFAULT_LOGON_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration DEFAULT_WARM_UP_TIME = Duration.ofSeconds(3);
@@ -64,6 +67,10 @@ public record GatewaySettings(
     }
     if (warmUpTime.isNegative()) {
       throw new IllegalArgumentException("warmUpTime must not be negative, but is " + warmUpTime);
+    }
+    if (outcomesFrom < 0) {
+      throw new IllegalArgumentException(
+          "outcomesFrom must not be negative, but is " + outcomesFrom);
     }
     if (receipt.length() > GatewayMessages.MAX_RECEIPT_LENGTH) {
       throw new IllegalArgumentException(
@@ -112,32 +119,54 @@ public record GatewaySettings(
         DEFAULT_MAX_BUFFERED_BYTES,
         DEFAULT_LOGON_TIMEOUT,
         DEFAULT_WARM_UP_TIME,
-        "");
+        "",
+        0);
   }
 
   public GatewaySettings withClockSource(ClockSource value) {
-    return withOptions(value, isPublisher, maxBufferedBytes, logonTimeout, warmUpTime, receipt);
+    return withOptions(
+        value, isPublisher, maxBufferedBytes, logonTimeout, warmUpTime, receipt, outcomesFrom);
   }
 
   /** Returns these settings with {@code isPublisher} set. */
   public GatewaySettings asPublisher() {
-    return withOptions(clockSource, true, maxBufferedBytes, logonTimeout, warmUpTime, receipt);
+    return withOptions(
+        clockSource, true, maxBufferedBytes, logonTimeout, warmUpTime, receipt, outcomesFrom);
   }
 
   public GatewaySettings withMaxBufferedBytes(long value) {
-    return withOptions(clockSource, isPublisher, value, logonTimeout, warmUpTime, receipt);
+    return withOptions(
+        clockSource, isPublisher, value, logonTimeout, warmUpTime, receipt, outcomesFrom);
   }
 
   public GatewaySettings withLogonTimeout(Duration value) {
-    return withOptions(clockSource, isPublisher, maxBufferedBytes, value, warmUpTime, receipt);
+    return withOptions(
+        clockSource, isPublisher, maxBufferedBytes, value, warmUpTime, receipt, outcomesFrom);
   }
 
   public GatewaySettings withWarmUpTime(Duration value) {
-    return withOptions(clockSource, isPublisher, maxBufferedBytes, logonTimeout, value, receipt);
+    return withOptions(
+        clockSource, isPublisher, maxBufferedBytes, logonTimeout, value, receipt, outcomesFrom);
   }
 
   public GatewaySettings withReceipt(String value) {
-    return withOptions(clockSource, isPublisher, maxBufferedBytes, logonTimeout, warmUpTime, value);
+    return withOptions(
+        clockSource, isPublisher, maxBufferedBytes, logonTimeout, warmUpTime, value, outcomesFrom);
+  }
+
+  /**
+   * Returns settings with which the listener receives every outcome from {@code gatewaySequence}
+   * on, whether or not an earlier client has confirmed it, and no earlier one.
+   */
+  public GatewaySettings withOutcomesFrom(long gatewaySequence) {
+    return withOptions(
+        clockSource,
+        isPublisher,
+        maxBufferedBytes,
+        logonTimeout,
+        warmUpTime,
+        receipt,
+        gatewaySequence);
   }
 
   /** Omits the token, so that settings can be logged. */
@@ -152,7 +181,8 @@ public record GatewaySettings(
       long maxBufferedBytes,
       Duration logonTimeout,
       Duration warmUpTime,
-      String receipt) {
+      String receipt,
+      long outcomesFrom) {
     return new GatewaySettings(
         firm,
         token,
@@ -164,6 +194,7 @@ public record GatewaySettings(
         maxBufferedBytes,
         logonTimeout,
         warmUpTime,
-        receipt);
+        receipt,
+        outcomesFrom);
   }
 }

@@ -50,6 +50,25 @@ final class GuardedListener implements GatewayListener {
   }
 
   @Override
+  public void onOutcomesExpired(long firstGatewaySequence, long endGatewaySequence) {
+    try {
+      listener.onOutcomesExpired(firstGatewaySequence, endGatewaySequence);
+    } catch (Throwable e) {
+      handleFailure(e);
+    }
+  }
+
+  @Override
+  public boolean isReadyForStoredOutcomes() {
+    try {
+      return listener.isReadyForStoredOutcomes();
+    } catch (Throwable e) {
+      handleFailure(e);
+      return false;
+    }
+  }
+
+  @Override
   public void onClockStatus(ClockStatus status) {
     try {
       listener.onClockStatus(status);

@@ -49,6 +49,9 @@ final class IngressConnector {
     /** Outcome blocks are in {@code buffer} from {@code offset} to {@code limit}. */
     void onOutcomes(DirectBuffer buffer, int offset, int limit);
 
+    void onStoredOutcomes(
+        Connection connection, long firstSequence, DirectBuffer buffer, int offset, int limit);
+
     void onStreamRequested(long receiveTimeNs);
 
     void onSessionLost(String reason);
@@ -428,6 +431,12 @@ final class IngressConnector {
     @Override
     public void onReceipt(String latestReceipt) {
       receipt = latestReceipt;
+    }
+
+    @Override
+    public void onStoredOutcomes(
+        Connection connection, long firstSequence, DirectBuffer buffer, int offset, int limit) {
+      listener.onStoredOutcomes(connection, firstSequence, buffer, offset, limit);
     }
 
     @Override

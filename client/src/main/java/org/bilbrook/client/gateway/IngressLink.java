@@ -23,6 +23,7 @@ import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEchoEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
+import org.bilbrook.protocol.sbe.gateway.StoredOutcomesDecoder;
 import org.bilbrook.protocol.sbe.gateway.UseStreamDecoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -59,6 +60,9 @@ final class IngressLink implements ConnectionHandler {
     void onOutcomes(IngressLink link, DirectBuffer buffer, int offset, int limit);
 
     void onReceipt(String receipt);
+
+    void onStoredOutcomes(
+        Connection connection, long firstSequence, DirectBuffer buffer, int offset, int limit);
 
     void onDisconnect(IngressLink link, DisconnectCode code, String reason);
 
@@ -223,6 +227,15 @@ final class IngressLink implements ConnectionHandler {
               receiveTimeNs);
       case OutcomesDecoder.TEMPLATE_ID ->
           listener.onOutcomes(this, buffer, getBodyOffset(buffer, offset), offset + length);
+      case StoredOutcomesDecoder.TEMPLATE_ID -> {
+        int blockLength = StoredOutcomesDecoder.BLOCK_LENGTH;
+        int blockOffset = checkBlock(buffer, offset, length, blockLength);
+        var message =
+            new StoredOutcomesDecoder().wrap(buffer, blockOffset, blockLength, SCHEMA_VERSION);
+        int bodyOffset = GatewayMessages.getBodyOffset(buffer, offset);
+        listener.onStoredOutcomes(
+            connection, message.firstGatewaySequence(), buffer, bodyOffset, offset + length);
+      }
       case LogonAcceptedDecoder.TEMPLATE_ID -> {
         int blockLength = LogonAcceptedDecoder.BLOCK_LENGTH;
         int blockOffset = checkBlock(buffer, offset, length, blockLength);

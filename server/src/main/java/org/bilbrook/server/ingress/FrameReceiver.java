@@ -9,6 +9,7 @@ import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.OutcomeRequestDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEchoDecoder;
 import org.bilbrook.transport.DatagramHandler;
 import org.bilbrook.transport.DatagramSender;
@@ -33,6 +34,7 @@ final class FrameReceiver implements DatagramHandler {
   private final StandbyEchoDecoder standbyEcho = new StandbyEchoDecoder();
   private final SessionTable sessions;
   private final FrameProcessor processor;
+  private final OutcomeQueries outcomeQueries;
   private final FramePacer pacer;
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
@@ -42,12 +44,14 @@ final class FrameReceiver implements DatagramHandler {
   FrameReceiver(
       SessionTable sessions,
       FrameProcessor processor,
+      OutcomeQueries outcomeQueries,
       FramePacer pacer,
       ReplyWriter replies,
       IngressMonitor monitor,
       long slackNs) {
     this.sessions = sessions;
     this.processor = processor;
+    this.outcomeQueries = outcomeQueries;
     this.pacer = pacer;
     this.replies = replies;
     this.monitor = monitor;
@@ -63,8 +67,12 @@ final class FrameReceiver implements DatagramHandler {
       if (!session.isEstablished) {
         throw new FormatException("a message arrived before LogonAccepted was sent");
       }
-      if (GatewayMessages.readTemplateId(buffer, offset, length)
-          == StandbyEchoDecoder.TEMPLATE_ID) {
+      int templateId = GatewayMessages.readTemplateId(buffer, offset, length);
+      if (templateId == OutcomeRequestDecoder.TEMPLATE_ID) {
+        outcomeQueries.onRequest(session, buffer, offset, length, nowNs);
+        return;
+      }
+      if (templateId == StandbyEchoDecoder.TEMPLATE_ID) {
         readStandbyEcho(session, buffer, offset, length);
         return;
       }

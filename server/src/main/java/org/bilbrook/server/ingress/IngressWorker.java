@@ -16,6 +16,7 @@ import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
+import org.bilbrook.protocol.sbe.sequencer.OutcomeReplyDecoder;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
@@ -66,6 +67,7 @@ public final class IngressWorker implements Agent {
   private final FrameProcessor processor;
   private final SessionTable sessions;
   private final StandbyTable standbys;
+  private final OutcomeQueries outcomeQueries;
   private final FrameReceiver frames;
   private final GatewayAcceptor acceptor;
   private final Listener listener;
@@ -110,9 +112,16 @@ public final class IngressWorker implements Agent {
     sessions =
         new SessionTable(config, clocks, closer, admission, catchUp, replies, leader, monitor);
     standbys = new StandbyTable(replies, config.settings(), nowNs);
+    outcomeQueries = new OutcomeQueries(leader, replies);
     frames =
         new FrameReceiver(
-            sessions, processor, pacer, replies, monitor, config.settings().slackNs());
+            sessions,
+            processor,
+            outcomeQueries,
+            pacer,
+            replies,
+            monitor,
+            config.settings().slackNs());
     acceptor =
         new GatewayAcceptor(
             config.firmRegistry(), clock, sessions, standbys, frames, shedder, replies, monitor);
@@ -240,6 +249,7 @@ public final class IngressWorker implements Agent {
     sessions.closeExpiredSessions(
         drainTimeNs, MAINTENANCE_INTERVAL_NS, fragments.getBacklogAgeNs(nowNs));
     sessions.limitQueuedBytes();
+    outcomeQueries.retryQueries(nowNs);
     List<GatewaySession> openSessions = sessions.getSessions();
     catchUp.checkProgress(fragments.getBacklogAgeNs(nowNs), nowNs);
     shedder.startPeriod(openSessions, nowNs);
@@ -376,6 +386,11 @@ public final class IngressWorker implements Agent {
         monitor.recordReply();
       }
       dueSessions.clear();
+    }
+
+    @Override
+    public void onOutcomeReply(OutcomeReplyDecoder reply, int limit, long nowNs) {
+      outcomeQueries.onReply(reply, limit, nowNs);
     }
 
     @Override

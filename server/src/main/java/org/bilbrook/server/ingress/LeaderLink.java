@@ -3,12 +3,14 @@ package org.bilbrook.server.ingress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.NanoClock;
@@ -27,6 +29,7 @@ import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.sequencer.OutcomeReplyDecoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomesDecoder;
 import org.bilbrook.protocol.sbe.sequencer.ReplicaHeartbeatDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SessionClosedDecoder;
@@ -84,6 +87,9 @@ final class LeaderLink {
         long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs);
 
     void onMarketFit(MarketFit fit);
+
+    /** Any replica can send this. Its outcome blocks end at {@code limit}. */
+    void onOutcomeReply(OutcomeReplyDecoder reply, int limit, long nowNs);
 
     /** Returns the fragment for which the next leader must hold its horizon, or 0. */
     long getLastHandoverFragmentNumber();
@@ -154,6 +160,16 @@ final class LeaderLink {
   /** Returns the connection to a leader that has accepted this source, or null. */
   @Nullable Connection getConnection() {
     return isAccepted && leader != null ? leader.link.getConnection() : null;
+  }
+
+  /**
+   * Returns the open connections to the replicas in the configured order, but the leader's last.
+   */
+  List<Connection> listConnections() {
+    return replicas.stream()
+        .sorted(Comparator.comparing(replica -> replica.equals(leader)))
+        .flatMap(replica -> Stream.ofNullable(replica.link.getConnection()))
+        .toList();
   }
 
   long getNowNs() {
@@ -465,6 +481,9 @@ final class LeaderLink {
           sequenceAdvanceTimeNs = receiveTimeNs;
         }
         selectLeader();
+      } else if (templateId == OutcomeReplyDecoder.TEMPLATE_ID) {
+        var reply = new OutcomeReplyDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);
+        listener.onOutcomeReply(reply, offset + length, receiveTimeNs);
       } else if (!equals(leader)) {
         return;
       } else if (templateId == SourceAcceptedDecoder.TEMPLATE_ID) {

@@ -16,6 +16,7 @@ import org.bilbrook.protocol.sbe.gateway.MoveEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusEncoder;
+import org.bilbrook.protocol.sbe.gateway.StoredOutcomesEncoder;
 import org.bilbrook.protocol.sbe.gateway.UseStreamEncoder;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
@@ -101,6 +102,18 @@ final class ReplyWriter {
             0,
             DatagramCipher.KEY_LENGTH);
     session.connection.send(scratch, 0, message.limit());
+  }
+
+  /** Answers an {@code OutcomeRequest}. A gateway whose queue is full is disconnected. */
+  void sendStoredOutcomes(
+      Connection connection, long firstSequence, DirectBuffer blocks, int offset, int length) {
+    StoredOutcomesEncoder message =
+        new StoredOutcomesEncoder()
+            .wrapAndApplyHeader(scratch, 0, headerEncoder)
+            .firstGatewaySequence(firstSequence);
+    if (!connection.send(scratch, 0, message.limit(), blocks, offset, length)) {
+      connection.close("the gateway does not read its messages");
+    }
   }
 
   void sendStandbyAccepted(Connection connection) {

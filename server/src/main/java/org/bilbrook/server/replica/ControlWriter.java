@@ -2,6 +2,7 @@ package org.bilbrook.server.replica;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.function.IntToLongFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.core.clock.ClockHistory;
@@ -14,11 +15,13 @@ import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.HorizonSampleRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
+import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordEncoder;
 import org.bilbrook.protocol.sbe.control.RestorePointRecordEncoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
 import org.bilbrook.protocol.sbe.control.StampExtensionRecordEncoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordEncoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.bilbrook.server.replica.outcome.OutcomeIndex;
 
 /** Appends control records to a log entry or a snapshot. */
 final class ControlWriter {
@@ -37,6 +40,7 @@ final class ControlWriter {
 
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final SessionRecordEncoder sessionRecord = new SessionRecordEncoder();
+  private final OutcomeIndexRecordEncoder outcomeIndexRecord = new OutcomeIndexRecordEncoder();
   private final MutableDirectBuffer buffer;
   private int limit;
 
@@ -67,6 +71,17 @@ final class ControlWriter {
     var encoder =
         new ConfirmationRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
     finishRecord(encoder.gatewayId(gatewayId).confirmedGatewaySequence(confirmedSequence).limit());
+  }
+
+  /** Returns the record's length, or 0 if the entry has no space for it. */
+  int tryWriteOutcomeIndex(IntToLongFunction nextGatewaySequences) {
+    if (getMessageOffset() + OutcomeIndex.MAX_RECORD_LENGTH > Limits.MAX_ENTRY_LENGTH) {
+      return 0;
+    }
+    outcomeIndexRecord.wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    OutcomeIndex.encodeRecord(outcomeIndexRecord, nextGatewaySequences);
+    finishRecord(outcomeIndexRecord.limit());
+    return outcomeIndexRecord.encodedLength();
   }
 
   void writeFeedHalt(boolean isHalted) {

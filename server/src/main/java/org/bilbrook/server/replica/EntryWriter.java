@@ -5,6 +5,7 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.bilbrook.server.replica.outcome.OutcomeIndex;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a leadership's log entries: the batch, the outcomes and the control records. */
@@ -22,6 +23,10 @@ final class EntryWriter {
   private long nextBatchNumber;
   private long nextSequence;
 
+  /** The length of the entries since the last {@link OutcomeIndex} record. */
+  private long unindexedLength;
+
+  private int indexRecordLength;
   private boolean hasFinishedEntry;
   private long previousUtcOffsetNs;
   private long utcVariationNs;
@@ -92,6 +97,10 @@ final class EntryWriter {
       writtenContext = context;
     }
     histories.writeChanges(control);
+    if (unindexedLength >= OutcomeIndex.computeIntervalLength(indexRecordLength)) {
+      indexRecordLength = control.tryWriteOutcomeIndex(merger::getNextOutcomeSequence);
+      unindexedLength = indexRecordLength > 0 ? 0 : unindexedLength;
+    }
     limit = control.getLimit();
     return limit > EntryView.HEADER_LENGTH;
   }
@@ -109,6 +118,7 @@ final class EntryWriter {
     utcVariationNs += hasFinishedEntry ? Math.abs(utcOffsetNs - previousUtcOffsetNs) : 0;
     previousUtcOffsetNs = utcOffsetNs;
     hasFinishedEntry = true;
+    unindexedLength += limit;
     EntryView.writeTimes(entry, marketTimeNs, utcOffsetNs, utcVariationNs);
     if (batchLength > 0) {
       nextBatchNumber++;

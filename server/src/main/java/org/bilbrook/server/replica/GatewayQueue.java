@@ -51,6 +51,11 @@ final class GatewayQueue {
     return nextInputSequence;
   }
 
+  /** Returns the gateway sequence number of the first order whose outcome is in no entry. */
+  long getNextOutcomeSequence() {
+    return nextOutcomeSequence;
+  }
+
   /** Returns the number of orders, with or without an outcome, after the last confirmed one. */
   long getUnconfirmedCount() {
     return nextInputSequence - 1 - maxConfirmedSequence;

@@ -194,6 +194,10 @@ final class OrderMerger {
     queues[gatewayId].clearTimelySequenceLimit();
   }
 
+  long getNextOutcomeSequence(int gatewayId) {
+    return queues[gatewayId].getNextOutcomeSequence();
+  }
+
   long getNextInputSequence(int gatewayId) {
     return queues[gatewayId].getNextInputSequence();
   }

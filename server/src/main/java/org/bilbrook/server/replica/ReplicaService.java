@@ -19,6 +19,7 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.replica.log.LogNodeService;
 import org.bilbrook.server.replica.log.ReportedCommitCommands;
+import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -45,9 +46,16 @@ public final class ReplicaService {
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
     context.closeOnShutdown(modelExecutor::shutdownNow);
     context.startWarmUp(ReplicaService::runWarmUps);
-    BatchDistributor distributor = ReleaseService.start(context, log);
+    var outcomeQueries = new OutcomeQueryChannel();
+    BatchDistributor distributor = ReleaseService.start(context, log, outcomeQueries);
     return startSequencer(
-        context, network, log, distributor, modelExecutor, startOrderingThread(context));
+        context,
+        network,
+        log,
+        distributor,
+        outcomeQueries,
+        modelExecutor,
+        startOrderingThread(context));
   }
 
   /** Starts the sequencer's event loop on {@code network}, with services that run already. */
@@ -56,6 +64,7 @@ public final class ReplicaService {
       Network network,
       ReplicatedLog log,
       BatchDistributor distributor,
+      OutcomeQueryChannel outcomeQueries,
       Executor modelExecutor,
       Executor orderingExecutor) {
     var sequencer =
@@ -68,7 +77,8 @@ public final class ReplicaService {
                 network.getClock(),
                 modelExecutor,
                 orderingExecutor,
-                context.createRandom()));
+                context.createRandom()),
+            outcomeQueries);
     listenForSources(context, network, sequencer);
     context.getPeerTable().addConnectionCheck(sequencer::isIngressConnected);
     context.startEventLoop("sequencer", network, IdlePolicy.LOW_LATENCY, List.of(sequencer));

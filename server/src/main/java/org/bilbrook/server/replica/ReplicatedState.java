@@ -23,6 +23,7 @@ import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.HorizonSampleRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
+import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordDecoder;
 import org.bilbrook.protocol.sbe.control.RestorePointRecordDecoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
 import org.bilbrook.protocol.sbe.control.StampExtensionRecordDecoder;
@@ -310,7 +311,7 @@ final class ReplicatedState {
         var decoder = new ConfirmationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         outcomes.confirmOutcomes(decoder.gatewayId(), decoder.confirmedGatewaySequence());
       }
-      case StampExtensionRecordDecoder.TEMPLATE_ID -> {}
+      case StampExtensionRecordDecoder.TEMPLATE_ID, OutcomeIndexRecordDecoder.TEMPLATE_ID -> {}
       case TradingDecisionRecordDecoder.TEMPLATE_ID -> {
         var decoder = new TradingDecisionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         tradingDecision = new TradingDecision(decoder.epoch(), decoder.isHalted() != 0);

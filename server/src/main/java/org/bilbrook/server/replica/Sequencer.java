@@ -27,6 +27,7 @@ import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.OutcomeQueryDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeDecoder;
@@ -34,6 +35,7 @@ import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.PassiveAgent;
@@ -73,6 +75,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       RandomGenerator random) {}
 
   private final Services services;
+  private final OutcomeQueryChannel outcomeQueries;
   private final SequencerCounters counters = new SequencerCounters();
   private final ModelUpdater models;
   private final UnsafeBuffer entryBuffer = new UnsafeBuffer(new byte[Limits.MAX_ENTRY_LENGTH]);
@@ -103,7 +106,13 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private volatile History history = History.UNKNOWN;
   private volatile boolean isLeader;
 
+  /** Creates a sequencer whose log serves no outcome queries, as in a warm-up. */
   public Sequencer(Services services) {
+    this(services, new OutcomeQueryChannel());
+  }
+
+  public Sequencer(Services services, OutcomeQueryChannel outcomeQueries) {
+    this.outcomeQueries = outcomeQueries;
     this.services = services;
     models = new ModelUpdater(services.modelExecutor(), services.settings().modelIntervalNs());
     nextHeartbeatNs = getNowNs();
@@ -140,7 +149,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     if (nowNs - nextHeartbeatNs >= 0) {
       sendHeartbeats(nowNs);
     }
-    return workCount;
+    return workCount + outcomeQueries.sendReplies();
   }
 
   @Override
@@ -413,6 +422,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
         checkCommits(heartbeat);
       } else if (link.getSourceId() == SourceLink.UNKNOWN_SOURCE_ID) {
         throw new FormatException("the first message of a source must be SourceHeartbeat");
+      } else if (templateId == OutcomeQueryDecoder.TEMPLATE_ID) {
+        var query = new OutcomeQueryDecoder().wrapAndApplyHeader(buffer, offset, header);
+        outcomeQueries.addQuery(connection, query, receiveTimeNs);
       } else if (leadership != null && !hasSeenLostCommit) {
         onLeaderMessage(leadership, buffer, offset, length);
       }

@@ -32,6 +32,7 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   final Map<Long, RefusalReason> refusals = new TreeMap<>();
   final List<ClockStatus> clockNotices = new ArrayList<>();
   final List<String> stateChanges = new ArrayList<>();
+  final List<String> expiredRanges = new ArrayList<>();
   final SimulatedNetwork network;
   final EmbeddedGatewayClient client;
   long clockErrorNs;
@@ -43,6 +44,7 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   long backpressureCount;
   long maxLatencyNs;
   long confirmationLimit = Long.MAX_VALUE;
+  boolean isReadyForStoredOutcomes = true;
 
   private final OrderEntryFixture fixture;
   private final int gatewayId;
@@ -144,6 +146,16 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   public void onRefused(long gatewaySequence, RefusalReason reason) {
     recordOutcome(gatewaySequence);
     refusals.put(gatewaySequence, reason);
+  }
+
+  @Override
+  public void onOutcomesExpired(long firstGatewaySequence, long endGatewaySequence) {
+    expiredRanges.add("[" + firstGatewaySequence + ", " + endGatewaySequence + ")");
+  }
+
+  @Override
+  public boolean isReadyForStoredOutcomes() {
+    return isReadyForStoredOutcomes;
   }
 
   @Override

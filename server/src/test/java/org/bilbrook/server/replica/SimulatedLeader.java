@@ -3,6 +3,7 @@ package org.bilbrook.server.replica;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.BatchView;
@@ -10,6 +11,8 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.server.node.release.ImmediateDistributor;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
+import org.bilbrook.server.replica.outcome.OutcomeQueryServer;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
@@ -19,6 +22,18 @@ public final class SimulatedLeader {
   /** A committed record whose payload starts with a 64-bit {@code tag}. */
   public record Committed(
       int gatewayId, long tag, long correctedTimeNs, int declaredBoundNs, int penaltyNs) {}
+
+  private record OutcomeQueryAgent(OutcomeQueryServer server) implements Agent {
+    @Override
+    public int doWork() {
+      return Integer.signum(server.runTurn());
+    }
+
+    @Override
+    public String roleName() {
+      return "outcome-queries";
+    }
+  }
 
   private final InMemoryLog log = new InMemoryLog();
   private final Simulation simulation;
@@ -37,6 +52,7 @@ public final class SimulatedLeader {
   /** Starts a leader of a new term at {@code address}, from the committed log. */
   public void start(InetSocketAddress address) {
     log.startTerm(0);
+    var outcomeQueries = new OutcomeQueryChannel();
     sequencer =
         new Sequencer(
             new Sequencer.Services(
@@ -47,11 +63,22 @@ public final class SimulatedLeader {
                 simulation.getClock(),
                 Runnable::run,
                 Runnable::run,
-                simulation.getRandom()));
+                simulation.getRandom()),
+            outcomeQueries);
     log.poll(sequencer);
     network = simulation.createNetwork(address.getHostString());
     network.listen(address, Security.PLAIN, sequencer::acceptSource);
     simulation.addAgent(network, sequencer);
+    simulation.addAgent(
+        network,
+        new OutcomeQueryAgent(
+            new OutcomeQueryServer(
+                outcomeQueries, log.openReader(), log::getEpoch, simulation.getClock())));
+  }
+
+  /** Makes the committed entries unreadable, as retention does. */
+  public void expireEntries() {
+    log.firstRetainedEntry = log.committed.size();
   }
 
   /** Ends the leader; its uncommitted entries are lost. */

@@ -13,6 +13,7 @@ import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.replica.ReplicaService;
 import org.bilbrook.server.replica.Sequencer;
 import org.bilbrook.server.replica.health.LeaderMonitor;
+import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.transport.MemoryDisk;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -48,13 +49,15 @@ final class ReplicaHost extends ServiceHost {
     if (cluster.bug == PlantedBug.NO_RECOVERY_GATE && isDiskReplaced) {
       GateBypass.openGate(replica.getConsensus());
     }
-    BatchDistributor distributor = ReleaseService.start(getContext(), replica);
+    var outcomeQueries = new OutcomeQueryChannel();
+    BatchDistributor distributor = ReleaseService.start(getContext(), replica, outcomeQueries);
     sequencer =
         ReplicaService.startSequencer(
             getContext(),
             createNetwork(),
             new ObservedLog(replica, cluster.checker, cluster.bug, cluster.haltsAfterRestore),
             EarlyDistributor.plantBug(distributor, cluster.bug),
+            outcomeQueries,
             Runnable::run,
             Runnable::run);
     LeaderMonitor.start(getContext(), replica);

@@ -34,6 +34,13 @@ public final class FetchServer implements Agent {
     FetchResult locateSequence(long sequence, long lastBatchNumber);
   }
 
+  /** Other reads of old history, which alternate with the relays' and share their rate limit. */
+  @FunctionalInterface
+  public interface SharedTask {
+    /** Returns the bytes to charge for one turn, or 0 if the task is idle. */
+    int runTurn();
+  }
+
   private static final int MAX_REPLY_LENGTH = 2 << 20;
 
   /** The send queue length at which a request yields to the others. */
@@ -54,6 +61,7 @@ public final class FetchServer implements Agent {
   private final FeedCodec codec = new FeedCodec();
   private final ArrayDeque<Requester> gapRequesters = new ArrayDeque<>();
   private final ArrayDeque<Requester> historyRequesters = new ArrayDeque<>();
+  private SharedTask sharedTask = () -> 0;
 
   public FetchServer(TreeNode node, int port, BatchSource source) {
     this.node = node;
@@ -63,12 +71,22 @@ public final class FetchServer implements Agent {
     node.listenForRelays(port, Requester::new);
   }
 
+  /** Call it before the first {@link #doWork}. */
+  public void setSharedTask(SharedTask task) {
+    sharedTask = task;
+  }
+
   @Override
   public int doWork() {
-    return rateLimit.hasAllowance(node.getMonotonicTimeNs())
-            && (serveNext(gapRequesters) || serveNext(historyRequesters))
-        ? 1
-        : 0;
+    if (!rateLimit.hasAllowance(node.getMonotonicTimeNs())) {
+      return 0;
+    }
+    if (serveNext(gapRequesters)) {
+      return 1;
+    }
+    int sharedLength = sharedTask.runTurn();
+    rateLimit.chargeBytes(sharedLength, node.getMonotonicTimeNs());
+    return serveNext(historyRequesters) || sharedLength > 0 ? 1 : 0;
   }
 
   @Override

@@ -81,7 +81,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   /**
    * Returns the agent that serves {@code archive} to relays, on the thread of {@code fetchNode}.
    */
-  public Agent createFetchAgent(TreeNode fetchNode, BatchArchive archive) {
+  public FetchServer createFetchAgent(TreeNode fetchNode, BatchArchive archive) {
     return new FetchServer(
         fetchNode,
         fetchNode.config().ports().getReplayPort(),

@@ -1,12 +1,16 @@
 package org.bilbrook.server.replica.release;
 
 import java.util.List;
+import org.bilbrook.log.LogReader;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
 import org.bilbrook.server.node.release.BatchDistributor;
+import org.bilbrook.server.node.release.FetchServer;
 import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
+import org.bilbrook.server.replica.outcome.OutcomeQueryServer;
 import org.bilbrook.transport.IdlePolicy;
 
 /** Starts a replica's release thread and its fetch thread. */
@@ -14,18 +18,21 @@ public final class ReleaseService {
   private ReleaseService() {}
 
   /** Returns the distributor for the sequencer's thread. */
-  public static BatchDistributor start(NodeContext context, ReplicatedLog log) {
+  public static BatchDistributor start(
+      NodeContext context, ReplicatedLog log, OutcomeQueryChannel outcomeQueries) {
     TreeNode releaseNode = TreeNode.create(context);
     var distributor =
         new QueuedBatchDistributor(releaseNode, log::getEpoch, log::reportObservedCommit);
     var archive = new BatchArchive(log.openReader());
     context.closeOnShutdown(archive);
     TreeNode fetchNode = TreeNode.create(context);
-    context.startEventLoop(
-        "fetch",
-        fetchNode.network(),
-        IdlePolicy.BLOCKING,
-        List.of(distributor.createFetchAgent(fetchNode, archive)));
+    FetchServer fetchServer = distributor.createFetchAgent(fetchNode, archive);
+    LogReader outcomeReader = log.openReader();
+    context.closeOnShutdown(outcomeReader);
+    fetchServer.setSharedTask(
+        new OutcomeQueryServer(
+            outcomeQueries, outcomeReader, log::getEpoch, fetchNode::getMonotonicTimeNs));
+    context.startEventLoop("fetch", fetchNode.network(), IdlePolicy.BLOCKING, List.of(fetchServer));
     context.startEventLoop(
         "release",
         releaseNode.network(),
