@@ -2,6 +2,7 @@ package org.bilbrook.checker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bilbrook.checker.report.Report;
 import org.jspecify.annotations.Nullable;
 
@@ -97,9 +98,11 @@ record ReportAssembler(
         gateways.getRefusalShare(RunDescription.Gateway::healthy, isOverloadAllowed);
     if (refusalShare != null
         && refusalShare > MAX_UNJUDGED_REFUSAL_SHARE
-        && violations.getUnjudgedReasons().containsKey(Violation.PUNCTUAL_REFUSAL.getKey())) {
+        && Stream.of(Violation.PUNCTUAL_REFUSAL, Violation.HALT)
+            .map(Violation::getKey)
+            .anyMatch(violations.getUnjudgedReasons()::containsKey)) {
       return "over 5% of the healthy gateways' orders were refused, on a host too busy to judge"
-                 + " that";
+          + " that";
     }
     return null;
   }

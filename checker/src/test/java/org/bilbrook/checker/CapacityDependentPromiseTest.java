@@ -118,9 +118,9 @@ class CapacityDependentPromiseTest {
   void reportsRefusalOfOneOrderInTen(String reason, String expectedKey) {
     refuseOrders(reason, order -> order.gatewaySequence % 10 == 0);
 
-    assertBroken("punctual_refusal");
+    assertBroken(expectedKey);
     stallHost(0, 10, 0.5);
-    assertVoid();
+    assertVoid(expectedKey);
   }
 
   @Test
@@ -135,7 +135,7 @@ class CapacityDependentPromiseTest {
 
     history.orders.forEach(order -> order.outcomeTimeNs += 30 * MS);
 
-    assertVoid();
+    assertVoid("punctual_refusal");
   }
 
   @Test
@@ -342,8 +342,8 @@ class CapacityDependentPromiseTest {
     assertVerdict(Set.of(), Set.of(keys));
   }
 
-  private void assertVoid() {
-    assertVerdict(Set.of(), Set.of("punctual_refusal"), 2);
+  private void assertVoid(String unjudgedKey) {
+    assertVerdict(Set.of(), Set.of(unjudgedKey), 2);
   }
 
   private void assertVerdict(Set<String> brokenKeys, Set<String> unjudgedKeys) {
