@@ -46,6 +46,9 @@ public record ThreadLayout(
   private static final int PARTICIPANTS_PER_LARGE_RELAY = 60;
   private static final double FEED_BYTES_PER_SECOND_PER_THREAD = 1.1e9;
 
+  /** A participant thread saturates at about 770 MB/s, and a relay worker carries twice that. */
+  private static final double MAX_PARTICIPANT_THREAD_BYTES_PER_SECOND = 7.2e8;
+
   /** Validates the counts. */
   public ThreadLayout {
     if (IntStream.of(
@@ -60,7 +63,7 @@ public record ThreadLayout(
    * First gives each tier the threads that its throughput needs. If they do not fit, order entry
    * shrinks, since it can lengthen its frame interval. Remaining cores go to the audience, because
    * spread grows with the participants per thread, and then to order entry. A relay worker and a
-   * participant thread form a pair.
+   * participant thread form a pair, unless that would saturate the participant threads.
    */
   public static ThreadLayout computeLayout(Workload offered, int coreCount) {
     Scenario scenario = offered.getScenario().withPeakLoad();
@@ -72,10 +75,8 @@ public record ThreadLayout(
             .mapToDouble(gatewayId -> ThreadAssignment.estimateCoreCount(workload, gatewayId))
             .sum();
     double ingressCores = estimateIngressCores(workload);
-    double copyCores =
-        participantCount
-            * scenario.load().getFeedBytesPerSecond()
-            / FEED_BYTES_PER_SECOND_PER_THREAD;
+    double copyBytesPerSecond = participantCount * scenario.load().getFeedBytesPerSecond();
+    double copyCores = copyBytesPerSecond / FEED_BYTES_PER_SECOND_PER_THREAD;
     int availableCount =
         coreCount
             - FIXED_THREAD_COUNT
@@ -106,7 +107,16 @@ public record ThreadLayout(
         && gatewayThreads + ingressWorkers + relayWorkers + pairCount < availableCount) {
       relayWorkers += relayWorkers % 2;
     }
-    while (gatewayThreads + ingressWorkers + relayWorkers + pairCount < availableCount) {
+    int participantThreads = pairCount;
+    // Participants catch up after a surge, so only the sustained load counts here.
+    double sustainedBytesPerSecond =
+        participantCount * offered.getScenario().load().getFeedBytesPerSecond();
+    if (sustainedBytesPerSecond / pairCount > MAX_PARTICIPANT_THREAD_BYTES_PER_SECOND) {
+      int audienceCount = relayWorkers + pairCount;
+      relayWorkers = Math.max(MIN_NODE_COUNT, Math.round(audienceCount / 3f));
+      participantThreads = Math.min(2 * relayWorkers, audienceCount - relayWorkers);
+    }
+    while (gatewayThreads + ingressWorkers + relayWorkers + participantThreads < availableCount) {
       double gatewayUtilization = gatewayThreads < gatewayCount ? gatewayCores / gatewayThreads : 0;
       double ingressUtilization = ingressCores / ingressWorkers;
       if (Math.max(gatewayUtilization, ingressUtilization) <= MIN_UTILIZATION) {
@@ -117,7 +127,7 @@ public record ThreadLayout(
         ingressWorkers++;
       }
     }
-    return new ThreadLayout(gatewayThreads, ingressWorkers, relayWorkers, pairCount);
+    return new ThreadLayout(gatewayThreads, ingressWorkers, relayWorkers, participantThreads);
   }
 
   /** The checker sleeps and wakes, so it runs on the cores that no polling thread has. */
