@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,17 @@ class LostMarketTimeTest {
 
     for (GatewayHost gateway : run.cluster.gateways) {
       assertFalse(gateway.wasClockFaulted(), gateway.describeState());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-ingress-jump-closes-windows.md")
+  void forwardJumpOfIngressClockRefusesNoOrder() {
+    stepIngressClock(50);
+    run.runForMs(1000);
+
+    for (GatewayHost gateway : run.cluster.gateways) {
+      assertNotEquals(RefusalReason.WINDOW_CLOSED, gateway.getLastRefusalReason());
     }
   }
 
