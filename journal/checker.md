@@ -133,3 +133,14 @@ The system simulation had a third checker. Moving the simulation above the tools
 them to compile. The checker became a module that depends only on the protocol instead. The simulation keeps the comparisons with the log's
 commits, which no client can make, and replays its events into the checker at the end of each seed. It gained the exact
 checks of ordering, bounds and late marks; its 300 seeds passed them at once.
+
+## Exemptions and loose bounds
+
+The `true_time` check once exempted a clock from an undeclared event until its flag, and a backdater for good. That hid the
+failure that mattered most: in `sweep --case drift-own-queue`, 95,968 orders of three markets were outside their bounds, and no run
+could report it. Only orders stamped during a `backdate` event are exempt now. The system simulation's second check, for repaired
+clocks, became redundant.
+
+A bound used to be loose above twice the report plus the round trip and 1 ms, or `max_window` without a report. It is now loose 25% above the narrowest
+bound that covers the causal bracket and the report. The checker knows the injected delays but not the hosts' own, for which
+it allows 0.8 ms, so the check finds a bound that is wrong by a millisecond and not one that is wrong by 100 µs.

@@ -41,7 +41,7 @@ final class ExactFeedChecks {
     if (flagCheck != null && model != null) {
       flagCheck.checkOrder(order.trueTimeNs, model.getEntry(order.gatewayId));
     }
-    if (order.isExemptFromTrueTime) {
+    if (order.isBackdated) {
       return;
     }
     allOrders.addOrder(order);

@@ -17,6 +17,7 @@ final class FeedAudit {
   private final @Nullable SampleWriter sample;
   private final TrueTimeCheck trueTime;
   private final WindowCheck windows;
+  private final BoundWidthCheck boundWidths;
   private final HashChainCheck hashChain;
 
   private final @Nullable ExactFeedChecks exactChecks;
@@ -52,6 +53,7 @@ final class FeedAudit {
     this.sample = sample;
     trueTime = new TrueTimeCheck(run, violations);
     windows = new WindowCheck(run, violations);
+    boundWidths = new BoundWidthCheck(run, violations);
     hashChain = new HashChainCheck(violations);
 
     exactChecks =
@@ -64,7 +66,8 @@ final class FeedAudit {
     isHealthy = new boolean[run.gateways().size()];
     isPublisher = new boolean[isHealthy.length];
     penaltiesNs = new int[isHealthy.length];
-    publishedFlags = run.gateways().stream().map(FlagHistory::new).toArray(FlagHistory[]::new);
+    publishedFlags =
+        run.gateways().stream().map(_ -> new FlagHistory()).toArray(FlagHistory[]::new);
     for (int i = 0; i < isHealthy.length; i++) {
       isHealthy[i] = run.gateways().get(i).healthy();
       isPublisher[i] = run.gateways().get(i).role() == RunDescription.Gateway.Role.PUBLISHER;
@@ -114,7 +117,7 @@ final class FeedAudit {
   /** Completes the audits of the feed and the deliveries once every event is processed. */
   void finishAudit(HostCapacity capacity) {
     races.finishRaces();
-    windows.checkBoundWidths(capacity);
+    boundWidths.checkBoundWidths(capacity);
     trueTime.finishCheck(capacity);
     if (exactChecks != null) {
       exactChecks.finishChecks();
@@ -253,6 +256,7 @@ final class FeedAudit {
     order.penaltyNs = penaltiesNs[order.gatewayId];
     trueTime.checkOrder(order);
     windows.checkOrder(order);
+    boundWidths.checkOrder(order);
     if (exactChecks != null) {
       exactChecks.checkOrder(order, currentModel);
     }

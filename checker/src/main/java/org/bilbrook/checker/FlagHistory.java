@@ -6,17 +6,9 @@ import java.util.List;
 
 /** The intervals in which the service flagged one gateway, compared with its clock events. */
 final class FlagHistory {
-  private final RunDescription.Gateway gateway;
-  private final long firstExemptTimeNs;
   private final List<Interval> intervals = new ArrayList<>();
   private final BitSet misreportSecondIndexes = new BitSet();
   private final BitSet ownFaultSecondIndexes = new BitSet();
-
-  FlagHistory(RunDescription.Gateway gateway) {
-    this.gateway = gateway;
-    this.firstExemptTimeNs =
-        Math.min(gateway.undeclaredEventStartNs(), gateway.backdatingStartNs());
-  }
 
   void setFlagged(boolean isFlagged, long nowNs) {
     boolean wasFlagged =
@@ -54,29 +46,6 @@ final class FlagHistory {
     for (int i = intervals.size() - 1; i >= 0; i--) {
       if (intervals.get(i).startNs() <= timeNs) {
         return timeNs < intervals.get(i).endNs();
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Returns whether an order is backdated, or comes from an undeclared event before its gateway was
-   * flagged. After a recovery the exemption applies again only if the clock is bad again.
-   */
-  boolean isExemptFromTrueTime(long trueTimeNs, boolean isWithinReportedBound) {
-    if (trueTimeNs < firstExemptTimeNs) {
-      return false;
-    } else if (trueTimeNs >= gateway.backdatingStartNs()) {
-      return true;
-    } else if (isFlaggedAt(trueTimeNs)) {
-      return false;
-    }
-    if (!isWithinReportedBound || getFirstFlagTimeNs(firstExemptTimeNs) > trueTimeNs) {
-      return true;
-    }
-    for (RunDescription.Degradation degradation : gateway.degradations()) {
-      if (!degradation.declared() && degradation.endNs() > trueTimeNs) {
-        return true;
       }
     }
     return false;

@@ -60,7 +60,7 @@ final class GatewayAudit implements GatewayRecorder {
       int historyLength = run.hasExactChecks() ? EXACT_HISTORY_LENGTH : HISTORY_LENGTH;
       ledger =
           new OrderLedger(gatewayId, historyLength, violations, recordPool, firstAcknowledgements);
-      flags = new FlagHistory(description);
+      flags = new FlagHistory();
     }
   }
 
@@ -136,7 +136,7 @@ final class GatewayAudit implements GatewayRecorder {
         meanErrorNs,
         reportedBoundNs,
         raceId,
-        !gateway.isHealthy && gateway.flags.isExemptFromTrueTime(trueTimeNs, isWithinBound));
+        !gateway.isHealthy && run.gateways().get(gatewayId).isBackdatingAt(trueTimeNs));
     getCounts(trueTimeNs).submitted++;
     lastEventTimeNs = Math.max(lastEventTimeNs, trueTimeNs);
   }

@@ -7,11 +7,13 @@ import java.util.List;
  * of a round trip from clock error.
  *
  * @param baseRoundTripNs the round trip that applies throughout the run
+ * @param baseOneWayDelayNs the longer of its two directions
  * @param maxJitterNs the random delay that a round trip practically never exceeds
  */
-public record InjectedPath(long baseRoundTripNs, long maxJitterNs, List<Delay> delays) {
+public record InjectedPath(
+    long baseRoundTripNs, long baseOneWayDelayNs, long maxJitterNs, List<Delay> delays) {
   /** A path without injected delays. */
-  public static final InjectedPath DIRECT = new InjectedPath(0, 0, List.of());
+  public static final InjectedPath DIRECT = new InjectedPath(0, 0, 0, List.of());
 
   /** A fault that adds {@code delayNs} for the orders with true times in an interval. */
   public record Delay(long startNs, long endNs, long delayNs) {}
@@ -26,5 +28,10 @@ public record InjectedPath(long baseRoundTripNs, long maxJitterNs, List<Delay> d
       }
     }
     return roundTripNs;
+  }
+
+  /** Returns the longest one-way delay, jitter included, that can affect an order. */
+  long getOneWayDelayNs(long trueTimeNs) {
+    return baseOneWayDelayNs + maxJitterNs / 2 + getRoundTripNs(trueTimeNs) - baseRoundTripNs;
   }
 }

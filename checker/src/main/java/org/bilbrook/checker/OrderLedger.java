@@ -44,7 +44,7 @@ final class OrderLedger {
   private static final int ACKNOWLEDGED = 1;
   private static final int REFUSED = 2;
   private static final int SEQUENCED = 4;
-  private static final int EXEMPT = 8;
+  private static final int BACKDATED = 8;
   private static final int RESOLVED = ACKNOWLEDGED | REFUSED;
 
   private final int gatewayId;
@@ -104,7 +104,7 @@ final class OrderLedger {
       long meanErrorNs,
       long reportedBoundNs,
       int raceId,
-      boolean isExemptFromTrueTime) {
+      boolean isBackdated) {
     if (gatewaySequence != orders.getEnd()) {
       startAt(gatewaySequence);
     }
@@ -123,7 +123,7 @@ final class OrderLedger {
         Math.clamp(stampNs - trueTimeNs - meanErrorNs, Integer.MIN_VALUE, Integer.MAX_VALUE));
     buffer.putInt(offset + RACE_ID, raceId);
     buffer.putShort(offset + PAYLOAD_LENGTH, (short) payloadLength);
-    buffer.putShort(offset + FLAGS, (short) (isExemptFromTrueTime ? EXEMPT : 0));
+    buffer.putShort(offset + FLAGS, (short) (isBackdated ? BACKDATED : 0));
   }
 
   /** Returns true if this is the order's first outcome. */
@@ -263,7 +263,7 @@ final class OrderLedger {
         record.stampNs - record.trueTimeNs - buffer.getInt(offset + ERROR_BEYOND_MEAN);
     record.reportedBoundNs = buffer.getLong(offset + REPORTED_BOUND);
     record.raceId = buffer.getInt(offset + RACE_ID);
-    record.isExemptFromTrueTime = (flags & EXEMPT) != 0;
+    record.isBackdated = (flags & BACKDATED) != 0;
     return true;
   }
 

@@ -13,7 +13,7 @@ final class OrderStream {
   private static final int LINE_FIELD_COUNT = 8;
   private static final int INITIAL_CAPACITY = 1024;
   private static final long JOINED = 1;
-  private static final long EXEMPT = 2;
+  private static final long BACKDATED = 2;
 
   private long[] records = new long[INITIAL_CAPACITY * RECORD_FIELD_COUNT];
   private long[] results = new long[0];
@@ -79,8 +79,7 @@ final class OrderStream {
 
   void writeResult(int index, SequencedOrder order) {
     int offset = index * RESULT_FIELD_COUNT;
-    results[offset] =
-        (long) order.raceId << 32 | JOINED | (order.isExemptFromTrueTime ? EXEMPT : 0);
+    results[offset] = (long) order.raceId << 32 | JOINED | (order.isBackdated ? BACKDATED : 0);
     results[offset + 1] = order.gatewaySequence;
     results[offset + 2] = order.trueTimeNs;
     results[offset + 3] = order.stampNs;
@@ -115,7 +114,7 @@ final class OrderStream {
     int offset = index * RESULT_FIELD_COUNT;
     long flags = results[offset];
     order.raceId = (int) (flags >> 32);
-    order.isExemptFromTrueTime = (flags & EXEMPT) != 0;
+    order.isBackdated = (flags & BACKDATED) != 0;
     order.gatewaySequence = results[offset + 1];
     order.trueTimeNs = results[offset + 2];
     order.stampNs = results[offset + 3];

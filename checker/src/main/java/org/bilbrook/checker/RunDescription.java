@@ -46,6 +46,7 @@ public record RunDescription(
    * @param namedByClockEvent whether a flag on this gateway is legitimate
    * @param undeclaredEventStartNs start of its first undeclared clock event, or {@link #NEVER}
    * @param backdatingStartNs start of its first {@code backdate} event, or {@link #NEVER}
+   * @param backdatingEndNs when its backdating has returned to 0 for good, or {@link #NEVER}
    * @param degradations the intervals in which its error exceeds 150 microseconds, in time order
    * @param threaded whether it is the threaded client, in a process of its own
    * @param rateLimit its share of its firm's limit in orders a second, or 0
@@ -55,6 +56,7 @@ public record RunDescription(
       boolean namedByClockEvent,
       long undeclaredEventStartNs,
       long backdatingStartNs,
+      long backdatingEndNs,
       List<Degradation> degradations,
       boolean threaded,
       Role role,
@@ -87,6 +89,7 @@ public record RunDescription(
           namedByClockEvent,
           undeclaredEventStartNs,
           backdatingStartNs,
+          NEVER,
           degradations,
           threaded,
           role,
@@ -110,6 +113,10 @@ public record RunDescription(
           false,
           Role.TRADER,
           0);
+    }
+
+    boolean isBackdatingAt(long trueTimeNs) {
+      return trueTimeNs >= backdatingStartNs && trueTimeNs < backdatingEndNs;
     }
   }
 

@@ -24,6 +24,6 @@ final class SequencedOrder {
   int raceId;
   boolean isHealthy;
 
-  /** Backdated, or from an undeclared clock event before its gateway was flagged. */
-  boolean isExemptFromTrueTime;
+  /** The true-time promise exempts such an order, and no other. */
+  boolean isBackdated;
 }

@@ -53,7 +53,7 @@ final class TrueTimeCheck {
     if (hasMisreportingGateway) {
       declaredWithExempt.addInterval(startNs, endNs);
     }
-    if (!order.isExemptFromTrueTime) {
+    if (!order.isBackdated) {
       checkDeclaredBound(order, startNs, endNs);
     }
     // After an undeclared event the report is false, even if one stamp happens to be within it.

@@ -244,12 +244,30 @@ class CapacityDependentPromiseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20000,1040001", "0,5000001"})
-  void reportsLooseBounds(long reportedBoundNs, int declaredBoundNs) {
+  @CsvSource({"20000,0,1075000", "0,0,1000000", "0,400000,1500000", "20000,400000,1575000"})
+  void reportsBoundsAQuarterAboveTheNarrowestProvable(
+      long reportedBoundNs, long delayNs, int maxBoundNs) {
+    var path = new InjectedPath(2 * delayNs, delayNs, 0, List.of());
+    history.gateways.replaceAll(
+        _ ->
+            new RunDescription.Gateway(
+                true,
+                false,
+                NEVER,
+                NEVER,
+                NEVER,
+                List.of(),
+                false,
+                RunDescription.Gateway.Role.TRADER,
+                0,
+                path));
     for (Order order : history.orders) {
       order.reportedBoundNs = reportedBoundNs;
-      order.declaredBoundNs = declaredBoundNs;
+      order.declaredBoundNs = maxBoundNs;
     }
+    assertVerdict(Set.of(), Set.of());
+
+    history.orders.forEach(order -> order.declaredBoundNs++);
 
     assertBrokenUnlessHostStalls("declared_bound");
   }

@@ -185,11 +185,12 @@ class ViolationDetectionTest {
             false,
             RunDescription.NEVER,
             RunDescription.NEVER,
+            RunDescription.NEVER,
             List.of(),
             false,
             Role.TRADER,
             0,
-            new InjectedPath(0, 0, List.of(delay))));
+            new InjectedPath(0, 0, 0, List.of(delay))));
   }
 
   @Test
@@ -326,22 +327,52 @@ class ViolationDetectionTest {
   }
 
   @Test
-  void exemptsUndeclaredEventOnlyUntilGatewayIsFlagged() {
+  void countsInversionOfUndeclaredEventWithOrWithoutFlag() {
     history.gateways.set(
         0, new RunDescription.Gateway(false, true, START_NS, RunDescription.NEVER, List.of()));
     history.eventsBeforeOrders = recorder -> recorder.onFlagChanged(0, true, START_NS + 2 * SECOND);
-    for (long offsetNs : new long[] {SECOND, 3 * SECOND}) {
-      Order early = history.submitOrder(0, offsetNs + 500 * US);
-      early.stampNs = START_NS + offsetNs - US;
-      early.correctedNs = early.stampNs;
-      history.releaseBatch(early, history.submitOrder(1, offsetNs));
-    }
+    releaseEarlyStamp(SECOND);
+    releaseEarlyStamp(3 * SECOND);
 
     Report report = history.checkHistory();
 
-    assertEquals(1, report.violations().get("true_time"));
-    assertEquals(1, report.exemptTrueTimeInversions());
+    assertEquals(2, report.violations().get("true_time"));
+    assertEquals(0, report.exemptTrueTimeInversions());
     assertEquals(0, report.reportedBoundInversions());
+  }
+
+  @Test
+  void exemptsGatewayOnlyWhileItBackdates() {
+    long startNs = START_NS + 2 * SECOND;
+    history.gateways.set(
+        0,
+        new RunDescription.Gateway(
+            false,
+            true,
+            startNs,
+            startNs,
+            startNs + SECOND,
+            List.of(),
+            false,
+            Role.TRADER,
+            0,
+            InjectedPath.DIRECT));
+    releaseEarlyStamp(SECOND);
+    releaseEarlyStamp(2 * SECOND);
+    releaseEarlyStamp(3 * SECOND);
+
+    Report report = history.checkHistory();
+
+    assertEquals(2, report.violations().get("true_time"));
+    assertEquals(1, report.exemptTrueTimeInversions());
+  }
+
+  /** Gateway 0 precedes an order of gateway 1 that is 500 µs earlier in true time. */
+  private void releaseEarlyStamp(long offsetNs) {
+    Order early = history.submitOrder(0, offsetNs + 500 * US);
+    early.stampNs = START_NS + offsetNs - US;
+    early.correctedNs = early.stampNs;
+    history.releaseBatch(early, history.submitOrder(1, offsetNs));
   }
 
   @Test

@@ -28,8 +28,6 @@ import org.bilbrook.protocol.RefusalReason;
  * collected instead of thrown, since the transport catches a handler's exceptions.
  */
 final class FeedChecker {
-  final DeclaredBoundCheck declaredBounds = new DeclaredBoundCheck();
-
   private final LongSupplier trueClock;
   private final LongSupplier marketClock;
   private final RunDescription.Settings settings;
@@ -171,10 +169,6 @@ final class FeedChecker {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  void verifyDeclaredBounds() {
-    declaredBounds.findInversion().ifPresent(it -> violations.add(new Violation("true_time", it)));
   }
 
   private RunDescription describeRun() {

@@ -3,10 +3,10 @@ package org.bilbrook.server.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.checker.BoundWidthCheck;
 import org.bilbrook.checker.GatewayRecorder;
 import org.bilbrook.checker.OrderPayloads;
 import org.bilbrook.checker.RunDescription;
@@ -32,7 +32,10 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private static final int SURGE_ORDER_COUNT = 1000;
   private static final int MIN_PAYLOAD_LENGTH = 6;
   private static final int MAX_PAYLOAD_LENGTH = 27;
-  private static final long MAX_BOUND_EXCESS_NS = 1_000_000;
+
+  /** The link and an event loop's step at each end, to the ingress and from there to a replica. */
+  private static final long MAX_ONE_WAY_DELAY_NS = 540_000;
+
   private static final long[] BOUNDS_NS = {20_000, 100_000, 500_000};
 
   private final int gatewayId;
@@ -43,9 +46,6 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
 
   /** The true time of the order with gateway sequence number n is at index n - 1. */
   private final List<Long> trueTimesNs = new ArrayList<>();
-
-  /** The gateway sequence numbers of the orders that were stamped beyond the reported bound. */
-  private final BitSet misreportedOrders = new BitSet();
 
   private ClientProcess newestProcess;
   private ClientProcess sessionOwner;
@@ -95,7 +95,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     }
   }
 
-  /** Steps the clock beyond its bound until the repair. Later orders lose the true-time promise. */
+  /** Steps the clock beyond its bound until the repair. */
   void misreportClock() {
     long maxErrorNs = random.nextBoolean() ? 3_000_000 : 40_000_000_000L;
     misreportedErrorNs = random.nextLong(-maxErrorNs, maxErrorNs);
@@ -125,10 +125,12 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
 
   /** Returns whether the last declared bound is wider than this gateway's clock explains. */
   boolean hasLooseBound() {
-    // A correction can be as large as the reported bound, and is added to it.
+    long offsetUncertaintyNs = BOUNDS_NS[BOUNDS_NS.length - 1] + MAX_ONE_WAY_DELAY_NS;
     return !hasMisreported
         && !hadHighDeviation
-        && lastDeclaredBoundNs > 2 * boundNs + MAX_BOUND_EXCESS_NS;
+        && lastDeclaredBoundNs
+            > BoundWidthCheck.computeMaxBoundNs(
+                MAX_ONE_WAY_DELAY_NS, jitterNs, boundNs, offsetUncertaintyNs);
   }
 
   RefusalReason getLastRefusalReason() {
@@ -179,7 +181,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     cluster.checker.describeGateway(
         gatewayId,
         new RunDescription.Gateway(
-            false, true, misreportStartNs, misreportStartNs, List.of(), false, role, 0));
+            false, true, misreportStartNs, RunDescription.NEVER, List.of(), false, role, 0));
   }
 
   private final class ClientProcess implements Agent, GatewayListener {
@@ -238,10 +240,6 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       long trueTimeNs = trueTimesNs.get((int) gatewaySequence - 1);
       lastAcknowledgedTrueTimeNs = Math.max(lastAcknowledgedTrueTimeNs, trueTimeNs);
       lastDeclaredBoundNs = declaredBoundNs;
-      if (!settings.isPublisher() && !misreportedOrders.get((int) gatewaySequence)) {
-        cluster.checker.declaredBounds.addOrder(
-            new DeclaredBoundCheck.Order(gatewayId, sequence, trueTimeNs, declaredBoundNs));
-      }
     }
 
     @Override
@@ -276,7 +274,6 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       // The order of a fenced process is not recorded, so it is a violation if it is in the feed.
       if (equals(sessionOwner)) {
         trueTimesNs.add(nowNs);
-        misreportedOrders.set((int) gatewaySequence, misreportedErrorNs != 0);
         long timeNs = EPOCH_NS + nowNs;
         cluster.checker.recordGatewayEvent(
             it ->

@@ -148,7 +148,6 @@ class LostMarketTimeTest {
     stepNodeClock("ingress-1", stepUs * 1000);
     run.runForMs(200);
 
-    run.cluster.checker.verifyDeclaredBounds();
     run.assertPromisesKept();
   }
 

@@ -70,9 +70,6 @@ final class SystemRun {
       stackTrace = writer.toString();
     }
     checker.verifyHistory();
-    if (hasDefaultSettings) {
-      checker.verifyDeclaredBounds();
-    }
     return new Result(
         checker.getViolations(),
         checker.computeFeedHash(),

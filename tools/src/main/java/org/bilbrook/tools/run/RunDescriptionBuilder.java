@@ -100,7 +100,10 @@ public final class RunDescriptionBuilder {
     }
     long linkDelayNs = Math.round(workload.getScenario().service().linkDelayNs().high());
     return new InjectedPath(
-        path.getMaxRoundTripNs() + 2 * linkDelayNs, path.getMaxJitterNs(), delays);
+        path.getMaxRoundTripNs() + 2 * linkDelayNs,
+        path.getMaxOneWayDelayNs() + linkDelayNs,
+        path.getMaxJitterNs(),
+        delays);
   }
 
   private RunDescription.Gateway describeGateway(int gatewayId) {
@@ -116,6 +119,7 @@ public final class RunDescriptionBuilder {
         !events.isEmpty(),
         findFirstStartNs(events, event -> !event.declared()),
         findFirstStartNs(events, event -> event.kind() == ClockEvent.Kind.BACKDATE),
+        findBackdatingEndNs(events),
         events.isEmpty() ? List.of() : findDegradations(clock),
         threaded.gatewayIds().contains(gatewayId),
         RunDescription.Gateway.Role.TRADER,
@@ -128,6 +132,15 @@ public final class RunDescriptionBuilder {
         .filter(filter)
         .mapToLong(event -> startNs + event.startNs())
         .min()
+        .orElse(RunDescription.NEVER);
+  }
+
+  private long findBackdatingEndNs(List<ClockEvent> events) {
+    return events.reversed().stream()
+        .filter(event -> event.kind() == ClockEvent.Kind.BACKDATE)
+        .findFirst()
+        .filter(event -> event.targetNs() == 0)
+        .map(event -> startNs + event.startNs() + event.rampNs())
         .orElse(RunDescription.NEVER);
   }
 

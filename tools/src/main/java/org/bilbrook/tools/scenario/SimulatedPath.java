@@ -71,6 +71,11 @@ public final class SimulatedPath {
     return uplinkDelayNs + downlinkDelayNs + 2 * Math.round(flowDelayNs.high());
   }
 
+  /** Returns the longest one-way delay of any flow, without the exponential extra delay. */
+  public long getMaxOneWayDelayNs() {
+    return Math.max(uplinkDelayNs, downlinkDelayNs) + Math.round(flowDelayNs.high());
+  }
+
   /** Returns the sum of a round trip's two extra delays that about one in 2,000 exceeds. */
   public long getMaxJitterNs() {
     return Math.round(10 * meanExtraDelayNs);
