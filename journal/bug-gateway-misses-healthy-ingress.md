@@ -1,6 +1,6 @@
 # A Java gateway misses a healthy ingress beside a silent one
 
-Found by an independent model tester of the clients. **Open.**
+Found by an independent model tester of the clients.
 
 **Symptom.** With one ingress paused and the other restarted within 7.2 s, `submit` timed out after 15 s. So did a first logon with two of three nodes paused.
 
@@ -14,4 +14,6 @@ That passed the scripts, but an independent model tester of the fix showed that 
 TCP retransmitted its first logon on the accepted standby connection, for which `GatewayAcceptor` takes the arrival as the time of the connection. That is worse than a timeout.
 Using the standby connection's own time for a first logon was not tried.
 
-**Tests,** expected to fail. `IngressSelectionTest`: `logsOnAtThirdNodeWhileTwoAreSilent`, `logsOnAtNodeThatStartsLateWhileFirstIsSilent` and `returnsToRestartedNodeDuringAttemptAtSilentNode`.
+**Fix.** `IngressDialer` [connects to every node concurrently](session-lease.md). A first logon never uses a standby connection, so it keeps the time of its own connect.
+
+**Tests.** `IngressSelectionTest`: `logsOnAtThirdNodeWhileTwoAreSilent`, `logsOnAtNodeThatStartsLateWhileFirstIsSilent` and `returnsToRestartedNodeDuringAttemptAtSilentNode`.

@@ -1,4 +1,4 @@
-# No session end is published while no ingress is reachable (open)
+# No session end is published while no ingress is reachable
 
 Found by an independent model tester of the log.
 
@@ -11,4 +11,7 @@ A worker that has not resumed with this leader counts as silent, not as closed.
 **Attempts.** None. Evicting there would refuse the retained orders of ingresses that are only cut off, and [end the sessions of live clients](bug-session-end-after-long-outage.md).
 A replica that no ingress has reached since its start [also holds the ends that were already pending](bug-status-overstates-kept-orders.md).
 
-**Test.** `SessionEndTest.publishesEndWhileEveryIngressIsSilent`, expected to fail, shows the same rule with paused ingresses.
+**Resolution.** Without an ingress, a dead client looks like a live one: a [limit in principle](../docs/concepts/limits.md#session-ends-without-an-ingress).
+With [the lease](session-lease.md), the end follows 1 s after any ingress returns. It used to wait for the eviction first.
+
+**Tests.** `SessionEndTest.publishesEndOneLeaseAfterSilentIngressReturns` and `publishesEndOneLeaseAfterIngressReturnsFromFailureOfAllNodes`. Both failed when the other ingress returned.

@@ -1,6 +1,7 @@
 """Keeps a gateway logged on, with a standby connection so that a failover needs no handshake."""
 
 import asyncio
+import contextlib
 import math
 import random
 import ssl
@@ -9,7 +10,6 @@ from typing import NamedTuple
 
 from bilbrook import gateway_messages as messages
 from bilbrook.credentials import Endpoint
-from bilbrook.endpoint_rotation import EndpointRotation
 from bilbrook.wire import (
     CONNECT_TIMEOUT_S,
     CONNECTION_ERRORS,
@@ -22,6 +22,10 @@ from bilbrook.wire import (
 _PREFERRED_INDEX = 0
 _RETRY_DELAY_S = 0.1
 _FIRST_REPLY_TIMEOUT_S = 2.0
+# A reconnection tries every node after this time, well within a session's lease.
+_CONCURRENT_DIAL_DELAY_S = 0.25
+# Half of a session's lease, so that the other half remains for the next attempt.
+_MIN_RECONNECT_TIMEOUT_S = 0.5
 # A standby handshake starts after a delay in this range, so that it delays no logon.
 _STANDBY_DELAY_RANGE_S = (0.3, 0.9)
 # Away from its preferred worker, a gateway tries that one as its standby this often.
@@ -41,6 +45,7 @@ class IngressLink:
         self.frame_interval_s = 0.001
         self.clock_status = 0
         self.standby_since_s: float | None = None
+        self.is_staggered = False
         self.is_connected = False
         self.is_logon_sent = False
         self.is_logged_on = False
@@ -69,9 +74,11 @@ class IngressConnector:
         callbacks: SessionCallbacks,
         logon_timeout_s: float | None,
     ) -> None:
-        self._first_standby_delay_s = math.inf if logon_timeout_s is None else logon_timeout_s / 2
+        # A first logon has no lease, and waits longer for the preferred worker.
+        self._first_dial_delay_s = min(CONNECT_TIMEOUT_S, (logon_timeout_s or math.inf) / 2)
         self._endpoints = endpoints
-        self._rotation = EndpointRotation(endpoints)
+        # Without a session, every node is tried concurrently. One link at a time sends a logon.
+        self._attempts_by_node: dict[str, IngressLink] = {}
         self._tls_context = tls_context
         self._create_prober = create_prober
         self._callbacks = callbacks
@@ -88,15 +95,15 @@ class IngressConnector:
         """Runs until it is cancelled, or raises the error that a retry cannot cure."""
         self._fatal_error = asyncio.get_running_loop().create_future()
         self._has_logged_on = False
-        self._active = self._start_link(_PREFERRED_INDEX, 0)
-        # A silent node must not use all of `logon_timeout_s`. The link that connects first logs on.
-        if self._first_standby_delay_s < CONNECT_TIMEOUT_S:
-            self._restart_standby(_PREFERRED_INDEX, self._first_standby_delay_s)
+        self._reconnect_timeout_s: float | None = None
+        self._start_dialing(_PREFERRED_INDEX, self._first_dial_delay_s, has_failed=False)
         try:
             await self._fatal_error
         finally:
             self._callbacks.end_session()
-            tasks = [link.task for link in (self._active, self._standby, self._candidate) if link]
+            links = (self._active, self._standby, self._candidate, *self._attempts_by_node.values())
+            tasks = {link.task for link in links if link}
+            self._attempts_by_node.clear()
             self._standby = self._candidate = None
             self._is_move_requested = False
             for task in tasks:
@@ -111,16 +118,17 @@ class IngressConnector:
     async def _run_link(self, link: IngressLink, delay_s: float) -> None:
         endpoint = self._endpoints[link.endpoint_index]
         try:
-            await asyncio.sleep(delay_s)
+            await self._wait_for_start(link, delay_s)
             link.connection = await Connection.open(
-                messages.SCHEMA_ID, endpoint.host, endpoint.port, (self._tls_context, endpoint.node)
+                messages.SCHEMA_ID,
+                endpoint.host,
+                endpoint.port,
+                (self._tls_context, endpoint.node),
+                self._reconnect_timeout_s,
             )
             link.is_connected = True
-            is_backup_attempt = link is self._standby and not self._has_logged_on
-            if is_backup_attempt and self._active and not self._active.is_connected:
-                self._active, self._standby = link, self._active
-            if link is self._active:
-                self._send_logon(link)
+            if self._is_attempt(link):
+                self._log_on_with_connected_attempt()
             else:
                 is_preferred = link.endpoint_index == _PREFERRED_INDEX
                 link.connection.send(self._callbacks.encode_standby(is_preferred))
@@ -137,6 +145,9 @@ class IngressConnector:
                 self._restart_standby(link.endpoint_index + 1)
             elif link is self._candidate:
                 self._candidate = None
+            elif self._is_attempt(link):
+                self.last_failure = f"{endpoint.node}: {error!r}"
+                self._repeat_attempt(link)
         except Exception as error:
             if not self._fatal_error.done():
                 self._fatal_error.set_exception(error)
@@ -178,15 +189,17 @@ class IngressConnector:
 
     def _send_logon(self, link: IngressLink) -> None:
         link.is_logon_sent = True
+        link.silence_timeout_s = self._reconnect_timeout_s or _FIRST_REPLY_TIMEOUT_S
         link.connection.send(self._callbacks.encode_logon())
 
     def _accept_logon(self, link: IngressLink, message: Message) -> None:
         if link is not self._active and self._active:
             self._active.task.cancel()
             self._active, self._standby = link, None
+        self._stop_dialing()
         self._callbacks.end_session()
         link.is_logged_on = True
-        self._rotation.clear_failures()
+        self._reconnect_timeout_s = max(_MIN_RECONNECT_TIMEOUT_S, link.silence_timeout_s)
         self._is_move_requested = False
         self._callbacks.start_session(link, message)
         standby = self._standby if self._has_logged_on else None
@@ -239,14 +252,69 @@ class IngressConnector:
         # After an eviction, moving would leave this worker empty and overload the others.
         if standby and standby.standby_since_s and (standby.is_logon_sent or not failed.is_evicted):
             self._active, self._standby = standby, None
+            self._stop_dialing()
             if not standby.is_logon_sent:
                 self._send_logon(standby)
+        elif self._is_attempt(failed):
+            self._active = None
+            self._repeat_attempt(failed)
+            self._log_on_with_connected_attempt()
         else:
-            index = failed.endpoint_index
-            if not failed.is_evicted:
-                index = self._rotation.select_next_index(index)
-            delay_s = 0 if failed.is_logged_on else _RETRY_DELAY_S
-            self._active = self._start_link(index, delay_s)
+            self._start_dialing(
+                failed.endpoint_index, _CONCURRENT_DIAL_DELAY_S, has_failed=not failed.is_evicted
+            )
+
+    def _start_dialing(self, endpoint_index: int, delay_s: float, *, has_failed: bool) -> None:
+        """Tries one node at once, and the others after `delay_s` or the first failure."""
+        self._active = None
+        self._has_attempt_failed = asyncio.Event()
+        indexes_by_node: dict[str, int] = {}
+        for distance in range(len(self._endpoints)):
+            index = (endpoint_index + distance) % len(self._endpoints)
+            indexes_by_node.setdefault(self._endpoints[index].node, index)
+        indexes = list(indexes_by_node.values())
+        if has_failed:
+            indexes = [*indexes[1:], self._find_next_worker(endpoint_index)]
+        for index in indexes:
+            self._start_attempt(index, 0 if index == indexes[0] else delay_s).is_staggered = True
+
+    def _start_attempt(self, endpoint_index: int, delay_s: float) -> IngressLink:
+        link = self._start_link(endpoint_index, delay_s)
+        self._attempts_by_node[self._endpoints[endpoint_index].node] = link
+        return link
+
+    def _repeat_attempt(self, failed: IngressLink) -> None:
+        self._has_attempt_failed.set()
+        # The node moves to the end, so that every other node gets its turn to log on.
+        del self._attempts_by_node[self._endpoints[failed.endpoint_index].node]
+        self._start_attempt(self._find_next_worker(failed.endpoint_index), _RETRY_DELAY_S)
+
+    def _stop_dialing(self) -> None:
+        for link in self._attempts_by_node.values():
+            if link is not self._active:
+                link.task.cancel()
+        self._attempts_by_node.clear()
+
+    def _is_attempt(self, link: IngressLink) -> bool:
+        return link in self._attempts_by_node.values()
+
+    async def _wait_for_start(self, link: IngressLink, delay_s: float) -> None:
+        if link.is_staggered:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay_s):
+                    await self._has_attempt_failed.wait()
+        else:
+            await asyncio.sleep(delay_s)
+
+    def _log_on_with_connected_attempt(self) -> None:
+        for link in self._attempts_by_node.values():
+            if link.is_connected and not self._active:
+                self._active = link
+                self._send_logon(link)
+
+    def _find_next_worker(self, endpoint_index: int) -> int:
+        nodes = [endpoint.node for endpoint in self._endpoints]
+        return (2 * nodes).index(nodes[endpoint_index], endpoint_index + 1) % len(nodes)
 
     def _restart_standby(self, first_index: int, delay_s: float | None = None) -> None:
         """Replaces the standby link by one to the first candidate from `first_index` on."""

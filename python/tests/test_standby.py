@@ -13,7 +13,7 @@ from test_timeouts import VirtualTimeSelector
 from bilbrook import Acknowledgement, Gateway, ServiceError, ingress_connector
 from bilbrook import gateway_messages as messages
 from bilbrook.credentials import Endpoint
-from bilbrook.wire import Message, decode_message, encode_text
+from bilbrook.wire import CONNECT_TIMEOUT_S, Message, decode_message, encode_text
 
 TEST_TIMEOUT_S = 60
 UNAVAILABLE, FENCED, EVICTED = 5, 4, 8
@@ -92,8 +92,15 @@ class ScriptedCluster:
 
     def __init__(self) -> None:
         self._connections: dict[str, asyncio.Queue] = defaultdict(asyncio.Queue)
+        self.refusing_hosts: set[str] = set()
+        self.silent_hosts: set[str] = set()
 
     async def open_connection(self, _schema_id: int, host: str, *_: object) -> ScriptedConnection:
+        if host in self.refusing_hosts:
+            raise ConnectionRefusedError
+        if host in self.silent_hosts:
+            await asyncio.sleep(CONNECT_TIMEOUT_S)
+            raise TimeoutError
         connection = ScriptedConnection()
         self._connections[host].put_nowait(connection)
         return connection
@@ -247,6 +254,22 @@ def test_keeps_standby_while_preferred_worker_is_retried(monkeypatch: pytest.Mon
     run_script(script)
 
 
+@pytest.mark.parametrize("outage_s", [1, 7, 12])
+def test_logs_on_within_half_a_lease_while_other_nodes_are_silent(outage_s: int) -> None:
+    async def log_on_after_outage() -> None:
+        async with start_cluster() as cluster:
+            cluster.refusing_hosts, cluster.silent_hosts = {"a1", "a2"}, {"b1", "c1"}
+            cluster.active.raise_error(EOFError())
+            await asyncio.sleep(outage_s)
+
+            cluster.refusing_hosts = {"a2"}
+
+            async with asyncio.timeout(0.5):
+                assert await (await cluster.accept_connection("a1")).accept_logon() == (2, True)
+
+    VirtualTimeSelector().run_coroutine(log_on_after_outage())
+
+
 def test_stays_at_worker_after_eviction() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         standby = await cluster.accept_standby("b1")
@@ -321,10 +344,11 @@ async def move_to_second_worker(
     cluster.active.raise_error(EOFError())
     await standby.read_request(messages.LOGON)
     standby.raise_error(EOFError())
-    for host in ("c1", "a1"):
-        (await cluster.accept_connection(host)).raise_error(EOFError())
+    cluster.refusing_hosts = {"a1", "b1", "c1"}
     active = await cluster.accept_connection("a2")
     await active.accept_logon()
+    await active.read_request(messages.FRAME)
+    cluster.refusing_hosts = set()
     assert not cluster.gateway._connector._is_standby_candidate(0)
     return active, await cluster.accept_standby("b1"), await cluster.accept_standby("a1")
 

@@ -31,6 +31,11 @@
       <validValue name="PREVIOUS_SOURCE" description="A handover only if the previous session's source has failed or is draining">1</validValue>
       <validValue name="MOVE_REQUEST" description="The source asked the gateway to move to it">2</validValue>
     </enum>
+    <enum name="LogonState" encodingType="uint8">
+      <validValue name="OPEN">0</validValue>
+      <validValue name="BUSY" description="A logon may be waiting behind other handshakes or logons">1</validValue>
+      <validValue name="CLOSED" description="Logons are rejected">2</validValue>
+    </enum>
     <enum name="Flag" encodingType="uint8">
       <validValue name="NO">0</validValue>
       <validValue name="YES">1</validValue>
@@ -105,6 +110,7 @@
     <field name="echoNs" id="1" type="int64" description="The status's leaderTimeNs"/>
     <field name="isClockDoubtful" id="2" type="Flag"/>
     <field name="requiredFrameIntervalNs" id="3" type="int32"/>
+    <field name="logonState" id="4" type="LogonState"/>
   </sbe:message>
   <sbe:message name="OutcomeQuery" id="13" description="To any replica: forwards a gateway's OutcomeRequest, whose outcomes are released">
     <field name="gatewayId" id="1" type="uint16"/>

@@ -114,6 +114,11 @@ public interface Connection {
         : new InetSocketAddress(peer.getAddress(), port);
   }
 
+  /** Returns whether TCP is established and the TLS handshake has not ended. */
+  default boolean isHandshaking() {
+    return false;
+  }
+
   /** Returns true from {@code onConnected} until the connection starts to close. */
   boolean isConnected();
 

@@ -12,6 +12,11 @@ public interface Listener extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether a TLS handshake is being computed, or is waiting for a thread. */
+  default boolean hasHandshakeWork() {
+    return false;
+  }
+
   @Override
   void close();
 }

@@ -154,7 +154,12 @@ final class NioConnection extends FramedConnection implements DatagramSender {
     }
   }
 
-  boolean isHandshaking() {
+  boolean isHandshakeStepRunning() {
+    return isHandshakeStepRunning;
+  }
+
+  @Override
+  public boolean isHandshaking() {
     return handshake != null && !isClosed();
   }
 

@@ -82,6 +82,14 @@ final class NioListener implements Listener {
   }
 
   @Override
+  public boolean hasHandshakeWork() {
+    return handshakeCount > 0
+        && handshakesByHost.values().stream()
+            .flatMap(Queue::stream)
+            .anyMatch(NioConnection::isHandshakeStepRunning);
+  }
+
+  @Override
   public void close() {
     CloseHelper.quietClose(datagramChannel);
     CloseHelper.quietClose(channel);

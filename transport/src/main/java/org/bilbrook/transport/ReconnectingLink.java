@@ -37,6 +37,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   private long maxHandshakeBackoffNs = MAX_HANDSHAKE_BACKOFF_NS;
   private long idleTimeoutNs = Long.MAX_VALUE;
   private long connectTimeoutNs = Long.MAX_VALUE;
+  private boolean isConnectTimeoutTcpOnly;
 
   private @Nullable Connection connection;
   private boolean isEstablished;
@@ -77,6 +78,16 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
    */
   public void setConnectTimeoutNs(long connectTimeoutNs) {
     this.connectTimeoutNs = connectTimeoutNs;
+  }
+
+  /**
+   * Replaces the connect timeout by one for the TCP connect alone, which never doubles and is
+   * followed by no backoff. A host that returns is then found within {@code timeoutNs}, and a
+   * handshake at a busy server is not abandoned before the network's own timeout.
+   */
+  public void setTcpConnectTimeoutNs(long timeoutNs) {
+    connectTimeoutNs = timeoutNs;
+    isConnectTimeoutTcpOnly = true;
   }
 
   /**
@@ -150,8 +161,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
       connection = network.connect(address, security, eventForwarder);
       return 1;
     }
-    long timeoutNs =
-        isEstablished ? idleTimeoutNs : (long) Math.scalb((double) connectTimeoutNs, failureCount);
+    long timeoutNs = isEstablished ? idleTimeoutNs : computeConnectTimeoutNs(connection);
     if (!timeoutClock.checkExpiry(nowNs, timeoutNs) || connection.isClosed()) {
       return 0;
     }
@@ -179,6 +189,13 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   public void close() {
     isClosed = true;
     reconnect("link closed");
+  }
+
+  private long computeConnectTimeoutNs(Connection attempt) {
+    if (isConnectTimeoutTcpOnly) {
+      return attempt.isHandshaking() ? Long.MAX_VALUE : connectTimeoutNs;
+    }
+    return (long) Math.scalb((double) connectTimeoutNs, failureCount);
   }
 
   private long computeRejectionBackoffLimitNs() {
@@ -219,6 +236,10 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     @Override
     public void onClosed(Connection closed, String reason) {
       boolean wasEstablished = isEstablished;
+      boolean hasTimedOut =
+          !wasEstablished
+              && isConnectTimeoutTcpOnly
+              && timeoutClock.getElapsedNs() >= connectTimeoutNs;
       recordEvent(network.getClock().nanoTime());
       connection = null;
       isEstablished = false;
@@ -226,7 +247,10 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
       // A peer that accepts and then closes at once must not reset the backoff.
       long limitNs = wasEstablished ? computeRejectionBackoffLimitNs() : maxRetryDelayNs;
       boolean wasStable = wasEstablished && lastEventTimeNs - connectedTimeNs > limitNs;
-      retryDelayNs = wasStable ? 0 : Math.min(limitNs, Math.max(minRetryDelayNs, 2 * retryDelayNs));
+      retryDelayNs =
+          wasStable || hasTimedOut
+              ? 0
+              : Math.min(limitNs, Math.max(minRetryDelayNs, 2 * retryDelayNs));
       if (wasEstablished) {
         handler.onClosed(closed, reason);
       } else {

@@ -3,11 +3,9 @@ package org.bilbrook.client.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
-import java.util.BitSet;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.Endpoint;
@@ -35,6 +33,9 @@ final class IngressConnector {
 
   /** Away from its preferred worker, a gateway tries that one as its standby this often. */
   private static final long PREFERRED_RETRY_INTERVAL_NS = MILLISECONDS.toNanos(5000);
+
+  /** A reconnection tries every node after this time, well within a session's lease. */
+  private static final long CONCURRENT_DIAL_DELAY_NS = MILLISECONDS.toNanos(250);
 
   private static final int PREFERRED_INDEX = 0;
   private static final int NO_INDEX = -1;
@@ -64,7 +65,7 @@ final class IngressConnector {
   }
 
   private enum State {
-    /** Without a session. A failure leads to the standby link, or else to the next endpoint. */
+    /** Without a session. A failure leads to the standby link, or else to the dialer. */
     CONNECTING,
     LOGGED_ON,
     /** Logged on and told to leave: logs on as soon as a standby link is ready. */
@@ -76,20 +77,11 @@ final class IngressConnector {
 
   private final List<Endpoint> endpoints;
   private final boolean hasOneNode;
-
-  /**
-   * Whether half of {@code logonTimeout} ends before the first attempt does. The standby link then
-   * starts at that time, and the link that connects first sends the logon.
-   */
-  private final boolean isLogonTimeoutShort;
-
   private final NanoClock clock;
   private final RandomGenerator random;
   private final Listener listener;
   private final long instanceId;
-
-  /** The endpoints that have failed since the last logon, or since all had failed. */
-  private final BitSet failedIndexes = new BitSet();
+  private final IngressDialer dialer;
 
   private IngressLink active;
   private IngressLink standby;
@@ -106,6 +98,7 @@ final class IngressConnector {
   private long logonAttempt;
   private long epoch;
   private volatile String receipt;
+  private long silenceTimeoutNs;
   private boolean hasLoggedOn;
   private State state = State.CONNECTING;
   private long dueNs;
@@ -132,9 +125,24 @@ final class IngressConnector {
     candidate = new IngressLink(settings, network, linkListener);
     dueNs = clock.nanoTime();
     candidateEndNs = dueNs;
-    Duration standbyDelay = settings.logonTimeout().dividedBy(2);
-    isLogonTimeoutShort = standbyDelay.compareTo(Duration.ofNanos(IngressLink.COLD_TIMEOUT_NS)) < 0;
-    standbyStartNs = dueNs + (isLogonTimeoutShort ? standbyDelay.toNanos() : 0);
+    dialer =
+        new IngressDialer(
+            endpoints,
+            () -> {
+              var link = new IngressLink(settings, network, linkListener);
+              if (hasLoggedOn) {
+                link.shortenTimeouts(silenceTimeoutNs);
+              }
+              return link;
+            },
+            this::recordFailure);
+    // A first logon has no lease, and waits longer for the preferred worker.
+    Duration delay =
+        Collections.min(
+            List.of(
+                settings.logonTimeout().dividedBy(2),
+                Duration.ofNanos(IngressLink.COLD_TIMEOUT_NS)));
+    dialer.startDialing(active, false, dueNs + delay.toNanos());
   }
 
   /** Returns the active link's connection, or null. */
@@ -165,7 +173,10 @@ final class IngressConnector {
   }
 
   String describeIngress() {
-    Endpoint endpoint = active.getEndpoint();
+    return describeIngress(active.getEndpoint());
+  }
+
+  private static String describeIngress(Endpoint endpoint) {
     return "ingress " + endpoint.node() + " at " + endpoint.host() + ":" + endpoint.port();
   }
 
@@ -175,17 +186,13 @@ final class IngressConnector {
       return 0;
     }
     dueNs = nowNs + (hasSession() ? SILENCE_CHECK_INTERVAL_NS : CONNECT_CHECK_INTERVAL_NS);
-    String failure = active.pollFailure();
-    if (failure != null) {
-      replaceActiveIngress(failure);
-    }
-    return active.doWork()
-        + (hasLoggedOn || isLogonTimeoutShort ? maintainStandby(nowNs) : 0)
-        + (hasLoggedOn ? maintainCandidate(nowNs) : 0);
+    return (dialer.isDialing() ? dialer.doWork(active.isLogonSent(), nowNs) : active.doWork())
+        + (hasLoggedOn ? maintainStandby(nowNs) + maintainCandidate(nowNs) : 0);
   }
 
   void close() {
     state = State.CLOSED;
+    dialer.stopDialing(active, standby);
     active.close();
     standby.close();
     candidate.close();
@@ -198,34 +205,49 @@ final class IngressConnector {
   private void replaceActiveIngress(String reason) {
     boolean isKeepingIngress = state == State.EVICTED;
     state = State.CONNECTING;
-    lastFailure = describeIngress() + ": " + reason;
+    recordFailure(active, reason);
     if (standby.isLogonSent() || (standby.isOnStandby() && !isKeepingIngress)) {
+      dialer.stopDialing(active, standby);
       swapLinks();
       postponeStandby();
       if (active.isOnStandby()) {
         sendLogon(active);
       }
-    } else if (!isKeepingIngress) {
-      active.setEndpointIndex(selectNextIndex(active.getEndpointIndex()));
+    } else if (dialer.isDialing()) {
+      dialer.recordFailure(active);
+      IngressLink connected = dialer.findLink(link -> link.getConnection() != null);
+      if (connected != null) {
+        active = connected;
+        sendLogon(active);
+      }
+    } else {
+      dialer.startDialing(active, !isKeepingIngress, clock.nanoTime() + CONCURRENT_DIAL_DELAY_NS);
     }
   }
 
-  /** Tries each node before a second worker of any, since a silent node costs a whole timeout. */
-  private int selectNextIndex(int failedIndex) {
-    failedIndexes.set(failedIndex);
-    if (failedIndexes.cardinality() == endpoints.size()) {
-      failedIndexes.clear();
-    }
-    return IntStream.rangeClosed(1, endpoints.size())
-        .mapToObj(distance -> (failedIndex + distance) % endpoints.size())
-        .filter(index -> !failedIndexes.get(index))
-        .min(Comparator.comparingLong(this::countFailuresOfNode))
-        .orElseThrow();
+  private void recordFailure(IngressLink link, String reason) {
+    lastFailure = describeIngress(link.getEndpoint()) + ": " + reason;
   }
 
-  private long countFailuresOfNode(int endpointIndex) {
-    String node = endpoints.get(endpointIndex).node();
-    return failedIndexes.stream().filter(index -> endpoints.get(index).node().equals(node)).count();
+  /** Keeps a second connection of the dialer as the standby, which saves its handshake. */
+  private void finishDialing() {
+    if (!isStandbyStarted) {
+      postponeStandby();
+      IngressLink spare =
+          dialer.findLink(
+              link -> link.getConnection() != null && isStandbyCandidate(link.getEndpointIndex()));
+      if (spare != null) {
+        standby.close();
+        standby = spare;
+        isStandbyStarted = true;
+        sendStandby(spare);
+      }
+    }
+    dialer.stopDialing(active, standby);
+  }
+
+  private static void sendStandby(IngressLink link) {
+    link.sendStandby(link.getEndpointIndex() == PREFERRED_INDEX);
   }
 
   private void swapLinks() {
@@ -233,7 +255,7 @@ final class IngressConnector {
     active = standby;
     standby = previous;
     lastStandbyIndex = NO_INDEX;
-    active.shortenConnectTimeout();
+    active.shortenTimeouts(silenceTimeoutNs);
   }
 
   private int maintainStandby(long nowNs) {
@@ -241,7 +263,7 @@ final class IngressConnector {
       postponeStandby();
     }
     if (!isStandbyStarted) {
-      if (nowNs - standbyStartNs < 0) {
+      if (nowNs - standbyStartNs < 0 || dialer.isDialing()) {
         return 0;
       }
       lastStandbyIndex = findNextStandbyIndex();
@@ -333,6 +355,7 @@ final class IngressConnector {
   private void forwardStatus() {
     StatusDecoder status = active.getStatus();
     if (status != null) {
+      silenceTimeoutNs = MILLISECONDS.toNanos(status.silenceTimeoutMs());
       listener.onStatus(status, active.getStatusReceiveTimeNs());
     }
   }
@@ -340,13 +363,11 @@ final class IngressConnector {
   private final class LinkListener implements IngressLink.Listener {
     @Override
     public void onConnected(IngressLink link) {
-      if (!hasLoggedOn && link.equals(standby) && active.getConnection() == null) {
-        swapLinks();
-      }
-      if (link.equals(active)) {
+      if (link.equals(standby) || link.equals(candidate)) {
+        sendStandby(link);
+      } else if (!active.hasLogon()) {
+        active = link;
         sendLogon(link);
-      } else {
-        link.sendStandby(link.getEndpointIndex() == PREFERRED_INDEX);
       }
     }
 
@@ -407,16 +428,14 @@ final class IngressConnector {
         active.disconnect("the session moved to another ingress");
         swapLinks();
       }
-      if (!hasLoggedOn) {
-        hasLoggedOn = true;
-        active.shortenConnectTimeout();
-        standby.disconnect("another ingress accepted the first logon");
-        postponeStandby();
+      if (dialer.isDialing()) {
+        finishDialing();
       }
+      hasLoggedOn = true;
       state = State.LOGGED_ON;
-      failedIndexes.clear();
       // The status may have arrived while this link was the standby.
       forwardStatus();
+      active.shortenTimeouts(silenceTimeoutNs);
       listener.onLogonAccepted(message, receiveTimeNs);
     }
 
@@ -464,7 +483,10 @@ final class IngressConnector {
         postponeStandby();
         return;
       }
-
+      if (!link.equals(active)) {
+        dialer.recordFailure(link);
+        return;
+      }
       dueNs = clock.nanoTime();
       boolean isMoving = hasSession() && standby.isLogonSent();
       replaceActiveIngress(reason);

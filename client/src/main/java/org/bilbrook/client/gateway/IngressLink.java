@@ -39,7 +39,9 @@ final class IngressLink implements ConnectionHandler {
   /** For a handshake or a first reply between processes that may just have started. */
   static final long COLD_TIMEOUT_NS = MILLISECONDS.toNanos(5000);
 
-  private static final long RECONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(1000);
+  /** Half of a session's lease, so that the other half remains for the next attempt. */
+  private static final long MIN_RECONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+
   private static final int SCHEMA_VERSION = MessageHeaderEncoder.SCHEMA_VERSION;
 
   /** Receives the events of a link. */
@@ -81,6 +83,7 @@ final class IngressLink implements ConnectionHandler {
       new StandbyEchoEncoder()
           .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
   private long statusReceiveTimeNs;
+  private long logonReplyTimeoutNs = COLD_TIMEOUT_NS;
   private int endpointIndex;
   private int handledFailureCount;
   private boolean hasStatus;
@@ -122,6 +125,11 @@ final class IngressLink implements ConnectionHandler {
     return isStandbyAccepted && !isLogonSent && link.isConnected();
   }
 
+  /** Unlike {@link #isLogonSent}, this stays true until {@link Listener#onClosed}. */
+  boolean hasLogon() {
+    return isLogonSent;
+  }
+
   boolean isLogonSent() {
     return isLogonSent && link.isConnected();
   }
@@ -149,11 +157,12 @@ final class IngressLink implements ConnectionHandler {
   }
 
   /**
-   * Shortens the connect timeout and the backoff, once this link has carried a session. With cancel
-   * on disconnect, the client must log on again within 1 s of the end of an outage.
+   * Shortens the timeouts and the backoff, once the client has had a session. With cancel on
+   * disconnect, the client must log on again within 1 s of the end of an outage.
    */
-  void shortenConnectTimeout() {
-    link.setConnectTimeoutNs(RECONNECT_TIMEOUT_NS);
+  void shortenTimeouts(long silenceTimeoutNs) {
+    logonReplyTimeoutNs = Math.max(MIN_RECONNECT_TIMEOUT_NS, silenceTimeoutNs);
+    link.setTcpConnectTimeoutNs(logonReplyTimeoutNs);
     link.disableHandshakeBackoff();
   }
 
@@ -174,7 +183,7 @@ final class IngressLink implements ConnectionHandler {
             .token(settings.token())
             .receipt(receipt);
     isLogonSent = true;
-    link.setIdleTimeoutNs(isReconnect ? RECONNECT_TIMEOUT_NS : COLD_TIMEOUT_NS);
+    link.setIdleTimeoutNs(logonReplyTimeoutNs);
     link.restartIdleTimer();
     link.send(buffer, 0, logon.limit());
   }
@@ -190,7 +199,6 @@ final class IngressLink implements ConnectionHandler {
             .maxVersion(SCHEMA_VERSION)
             .firm(settings.firm())
             .token(settings.token());
-    link.setIdleTimeoutNs(COLD_TIMEOUT_NS);
     link.send(buffer, 0, standby.limit());
   }
 
@@ -212,6 +220,7 @@ final class IngressLink implements ConnectionHandler {
   @Override
   public void onConnected(Connection connection) {
     handledFailureCount = 0;
+    link.setIdleTimeoutNs(COLD_TIMEOUT_NS);
     listener.onConnected(this);
   }
 

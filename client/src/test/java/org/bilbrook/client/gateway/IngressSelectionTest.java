@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
@@ -79,7 +78,6 @@ class IngressSelectionTest implements GatewayListener {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-gateway-misses-healthy-ingress.md")
   void logsOnAtThirdNodeWhileTwoAreSilent() {
     endpoints = List.of(ENDPOINTS.get(0), ENDPOINTS.get(2), new Endpoint("c", "c", "c", 5));
     endpoints.forEach(this::startWorker);
@@ -90,7 +88,6 @@ class IngressSelectionTest implements GatewayListener {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-gateway-misses-healthy-ingress.md")
   void logsOnAtNodeThatStartsLateWhileFirstIsSilent() {
     simulation.isolateHost("b");
     EmbeddedGatewayClient client = startClient();
@@ -103,7 +100,6 @@ class IngressSelectionTest implements GatewayListener {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-gateway-misses-healthy-ingress.md")
   void returnsToRestartedNodeDuringAttemptAtSilentNode() {
     simulation.isolateHost("a");
     SimulatedNetwork worker = startWorker(ENDPOINTS.get(0));

@@ -13,6 +13,7 @@ import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
+import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -39,6 +40,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
   private boolean hasLeader;
+  private boolean hasNewConnection;
   private @Nullable String unavailableReason = "the ingress is starting";
 
   GatewayAcceptor(
@@ -69,6 +71,16 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     unavailableReason = reason;
   }
 
+  /** Returns the state since the last call, by which the leader counts the gateways' leases. */
+  LogonState pollLogonState(boolean hasHandshakeWork) {
+    boolean isBusy = hasHandshakeWork || hasNewConnection;
+    hasNewConnection = false;
+    if (unavailableReason != null) {
+      return LogonState.CLOSED;
+    }
+    return isBusy ? LogonState.BUSY : LogonState.OPEN;
+  }
+
   /** Closes the connections that have not logged on in time. */
   void closeExpiredConnections(long drainTimeNs) {
     while (!anonymousSinceNs.isEmpty()) {
@@ -92,6 +104,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
           DisconnectCode.THROTTLED,
           "more than " + MAX_ANONYMOUS_COUNT + " connections have not logged on");
     }
+    hasNewConnection = true;
     anonymousSinceNs.put(connection, clock.nanoTime());
     return this;
   }

@@ -244,6 +244,7 @@ public final class IngressWorker implements Agent {
     }
     acceptor.setHasLeader(leader.getConnection() != null);
     acceptor.setUnavailableReason(unavailableReason);
+    leader.setLogonState(acceptor.pollLogonState(listener.hasHandshakeWork()));
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
     sessions.closeExpiredSessions(

@@ -26,6 +26,7 @@ import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
+import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
@@ -115,6 +116,7 @@ final class LeaderLink {
   private long leaderTerm;
   private long epoch;
   private long incarnation;
+  private LogonState logonState = LogonState.CLOSED;
   private boolean isAccepted;
   private boolean mustEvacuate;
   private boolean hasHadMarketTime;
@@ -202,6 +204,10 @@ final class LeaderLink {
   /** Returns the market's frame interval, or this worker's own until a leader has set one. */
   long getFrameIntervalNs() {
     return marketFrameIntervalNs > 0 ? marketFrameIntervalNs : requiredFrameIntervalNs;
+  }
+
+  void setLogonState(LogonState state) {
+    logonState = state;
   }
 
   void setRequiredFrameIntervalNs(long intervalNs) {
@@ -396,6 +402,7 @@ final class LeaderLink {
         new SourceReportEncoder()
             .wrapAndApplyHeader(scratch, 0, headerEncoder)
             .echoNs(status.leaderTimeNs())
+            .logonState(logonState)
             .requiredFrameIntervalNs((int) requiredFrameIntervalNs)
             .isClockDoubtful(hasHadMarketTime && marketClock.isDoubtful() ? Flag.YES : Flag.NO);
     Objects.requireNonNull(leader).link.send(scratch, 0, report.limit());

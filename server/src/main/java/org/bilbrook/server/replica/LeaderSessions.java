@@ -40,6 +40,14 @@ final class LeaderSessions {
     return sessionIds[gatewayId] == sessionId && source.equals(sourcesByGateway[gatewayId]);
   }
 
+  /** Returns whether a responsive source has a connection for the gateway's leased session. */
+  boolean isConnected(int gatewayId) {
+    Source source = sourcesByGateway[gatewayId];
+    return sessions[gatewayId].endState() == Session.EndState.CONNECTED
+        && source != null
+        && !source.isSuspected();
+  }
+
   List<Source> getSources() {
     return sources;
   }

@@ -4,51 +4,81 @@ import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.sbe.sequencer.LogonState;
 
-/** Times the disconnected gateways whose session end the feed has yet to get. */
+/**
+ * The lease of each gateway whose session end the feed has yet to get. A connection at a responsive
+ * source renews it, and it runs only while the market can accept the client's logon. See
+ * journal/session-lease.md.
+ */
 final class SessionEnds {
-  /** A client that logs on again within this time, as after an ingress failure, has not ended. */
-  static final long RECONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LEASE_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final BitSet disconnectedGatewayIds = new BitSet();
-  private final long[] waitTimesNs = new long[Limits.MAX_GATEWAY_COUNT];
+  /** Other firms can keep the sources busy at will, so that extends a lease by at most this. */
+  private static final long MAX_EXTENSION_NS = 4 * LEASE_NS;
+
+  private final BitSet leasedGatewayIds = new BitSet();
+  private final long[] usedTimesNs = new long[Limits.MAX_GATEWAY_COUNT];
+  private final long[] extensionsNs = new long[Limits.MAX_GATEWAY_COUNT];
 
   void updateSession(int gatewayId, Session session) {
-    boolean isDisconnected = session.endState() == Session.EndState.DISCONNECTED;
-    disconnectedGatewayIds.set(gatewayId, isDisconnected);
-    if (!isDisconnected) {
-      waitTimesNs[gatewayId] = 0;
+    leasedGatewayIds.set(gatewayId, session.endState() != Session.EndState.NONE);
+    if (session.endState() != Session.EndState.DISCONNECTED) {
+      renewLease(gatewayId);
     }
   }
 
   /**
-   * Adds {@code waitedNs}, during which the leader could accept logons, to the timer of every
-   * gateway that has no deferred logon.
+   * Counts {@code elapsedNs}, during which the market as a whole had {@code logonState}.
    *
-   * @param isLogConfirmed false while the log may be rolled back. No timer then expires, because
+   * @param isLogConfirmed false while the log may be rolled back. No lease then expires, because
    *     the end could take the sequence number of a lost order
    */
-  void recordWait(long waitedNs, IntPredicate hasDeferredLogon, boolean isLogConfirmed) {
-    for (int gatewayId = disconnectedGatewayIds.nextSetBit(0);
+  void advanceLeases(
+      long elapsedNs,
+      LogonState logonState,
+      boolean isLogConfirmed,
+      IntPredicate isConnected,
+      IntPredicate hasDeferredLogon) {
+    for (int gatewayId = leasedGatewayIds.nextSetBit(0);
         gatewayId >= 0;
-        gatewayId = disconnectedGatewayIds.nextSetBit(gatewayId + 1)) {
-      long remainingNs = Math.max(0, RECONNECT_TIMEOUT_NS - 1 - waitTimesNs[gatewayId]);
-      long addedNs = isLogConfirmed ? waitedNs : Math.min(waitedNs, remainingNs);
-      waitTimesNs[gatewayId] += hasDeferredLogon.test(gatewayId) ? 0 : addedNs;
+        gatewayId = leasedGatewayIds.nextSetBit(gatewayId + 1)) {
+      if (isConnected.test(gatewayId)) {
+        renewLease(gatewayId);
+      } else if (logonState != LogonState.CLOSED && !hasDeferredLogon.test(gatewayId)) {
+        long extensionNs =
+            logonState == LogonState.BUSY
+                ? Math.min(elapsedNs, MAX_EXTENSION_NS - extensionsNs[gatewayId])
+                : 0;
+        extensionsNs[gatewayId] += extensionNs;
+        long usedNs = usedTimesNs[gatewayId] + elapsedNs - extensionNs;
+        if (isLogConfirmed || usedNs < LEASE_NS) {
+          usedTimesNs[gatewayId] = usedNs;
+        }
+      }
     }
   }
 
   /** Makes the end of a disconnected gateway due at once. */
-  void expireTimeout(int gatewayId) {
-    waitTimesNs[gatewayId] = RECONNECT_TIMEOUT_NS;
+  void expireLease(int gatewayId) {
+    usedTimesNs[gatewayId] = LEASE_NS;
+  }
+
+  boolean isLeaseHalfUsed(int gatewayId) {
+    return usedTimesNs[gatewayId] >= LEASE_NS / 2;
   }
 
   /** Returns the first gateway from {@code firstGatewayId} on whose end is due, or -1. */
   int findDueGateway(int firstGatewayId) {
-    int gatewayId = disconnectedGatewayIds.nextSetBit(firstGatewayId);
-    while (gatewayId >= 0 && waitTimesNs[gatewayId] < RECONNECT_TIMEOUT_NS) {
-      gatewayId = disconnectedGatewayIds.nextSetBit(gatewayId + 1);
+    int gatewayId = leasedGatewayIds.nextSetBit(firstGatewayId);
+    while (gatewayId >= 0 && usedTimesNs[gatewayId] < LEASE_NS) {
+      gatewayId = leasedGatewayIds.nextSetBit(gatewayId + 1);
     }
     return gatewayId;
+  }
+
+  private void renewLease(int gatewayId) {
+    usedTimesNs[gatewayId] = 0;
+    extensionsNs[gatewayId] = 0;
   }
 }

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica;
 
+import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows about one ingress worker. */
@@ -102,6 +103,15 @@ final class Source {
 
   boolean hasRecentProgress(long timeoutNs) {
     return isPaused || sinceProgressNs <= timeoutNs / 2;
+  }
+
+  LogonState getLogonState(long timeoutNs) {
+    SourceLink openLink = getOpenLink();
+    if (openLink == null || !hasRecentProgress(timeoutNs)) {
+      return LogonState.CLOSED;
+    }
+    // A logon request waits behind the fragments that the leader does not read.
+    return isPaused ? LogonState.BUSY : openLink.getLogonState();
   }
 
   void recordProgress() {

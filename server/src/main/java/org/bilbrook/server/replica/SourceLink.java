@@ -8,6 +8,7 @@ import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedEncoder;
+import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomesEncoder;
@@ -44,6 +45,7 @@ final class SourceLink {
   private long commitHorizonNs;
   private long horizonNs;
   private boolean isReadEnabled = true;
+  private LogonState logonState = LogonState.OPEN;
   private boolean isDraining;
   private boolean isClockDoubtful;
   private int unansweredStatusCount;
@@ -85,6 +87,10 @@ final class SourceLink {
     this.isDraining = isDraining;
   }
 
+  LogonState getLogonState() {
+    return logonState;
+  }
+
   boolean isClockDoubtful() {
     return isClockDoubtful;
   }
@@ -116,6 +122,7 @@ final class SourceLink {
 
   void onReport(SourceReportDecoder report, long nowNs) {
     unansweredStatusCount--;
+    logonState = report.logonState();
     requiredFrameIntervalNs = report.requiredFrameIntervalNs();
     roundTripNs = nowNs - report.echoNs();
     isClockDoubtful = report.isClockDoubtful() == Flag.YES;

@@ -21,6 +21,7 @@ import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
+import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunKind;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeDecoder;
@@ -181,7 +182,7 @@ final class SourceManager {
     if (!isSameInstance && previous.endState() != Session.EndState.NONE) {
       // The end of the previous client's session must precede the new client's orders.
       closeSession(gatewayId, CloseReason.REPLACED);
-      sessions.getEnds().expireTimeout(gatewayId);
+      sessions.getEnds().expireLease(gatewayId);
       deferredLogonsByGateway.put(gatewayId, request);
       return;
     }
@@ -424,7 +425,15 @@ final class SourceManager {
       Source source = sources.get(i);
       if (source.sessionCount > 0 && source.isDisplacingGateways()) {
         displacedGatewayIds.addAll(sessions.findGatewayIds(source));
-      } else if (source.sessionCount > 0 && source.link != null) {
+        continue;
+      }
+      if (source.isSuspected()) {
+        // A live client must log on before its lease expires, even in the source's grace period.
+        sessions.findGatewayIds(source).stream()
+            .filter(sessions.getEnds()::isLeaseHalfUsed)
+            .forEach(displacedGatewayIds::addInt);
+      }
+      if (source.sessionCount > 0 && source.link != null) {
         frameIntervalNs = Math.max(frameIntervalNs, source.link.getRequiredFrameIntervalNs());
       }
     }
@@ -487,7 +496,6 @@ final class SourceManager {
     for (Source source : sessions.getSources()) {
       isAnyProgressing |= source.hasRecentProgress(evictionTimeoutNs);
     }
-    sessions.getEnds().recordWait(waitedNs, deferredLogonsByGateway::containsKey, isLogConfirmed);
     isAnySourceSuspected = false;
     boolean isBacklogExpired = isBacklogExpired(marketTimeNs);
     for (Source source : sessions.getSources()) {
@@ -519,13 +527,43 @@ final class SourceManager {
                 ? "its ingress is excluded"
                 : "it closed no slot for " + source.getStalledNs() / 1_000_000 + " ms");
         counters.evictionCount.incrementAndGet();
-
-        for (int gatewayId : sessions.findGatewayIds(source)) {
-          evictionTimesNs.put(gatewayId, merger.getHorizonNs());
-          closeSession(gatewayId, CloseReason.EVICTED);
-        }
+        sessions.findGatewayIds(source).forEach(this::evictSession);
       }
     }
+    advanceLeases(waitedNs, isLogConfirmed);
+  }
+
+  /** Closes the sessions whose lease has expired, so that no order can follow their end. */
+  private void advanceLeases(long elapsedNs, boolean isLogConfirmed) {
+    SessionEnds ends = sessions.getEnds();
+    ends.advanceLeases(
+        elapsedNs,
+        findLogonState(),
+        isLogConfirmed,
+        sessions::isConnected,
+        deferredLogonsByGateway::containsKey);
+    for (int id = ends.findDueGateway(0); id >= 0; id = ends.findDueGateway(id + 1)) {
+      if (sessions.getSession(id).endState() == Session.EndState.CONNECTED) {
+        evictSession(id);
+      }
+    }
+  }
+
+  /** Returns BUSY if any source is, because a client may be waiting at that one. */
+  private LogonState findLogonState() {
+    LogonState marketState = LogonState.CLOSED;
+    for (Source source : sessions.getSources()) {
+      LogonState state = source.getLogonState(evictionTimeoutNs);
+      if (state != LogonState.CLOSED && marketState != LogonState.BUSY) {
+        marketState = state;
+      }
+    }
+    return marketState;
+  }
+
+  private void evictSession(int gatewayId) {
+    evictionTimesNs.put(gatewayId, merger.getHorizonNs());
+    closeSession(gatewayId, CloseReason.EVICTED);
   }
 
   /** Returns {@link Long#MAX_VALUE} if nothing more can be read until the horizon advances. */
@@ -564,7 +602,7 @@ final class SourceManager {
    * outweigh the grace period, whose orders are refused if that source has crashed.
    */
   private boolean isBacklogPending(LogonRequest request, Session previous, Source previousSource) {
-    return request.handoverCause() == HandoverCause.PREVIOUS_SOURCE
+    return request.handoverCause() != HandoverCause.NONE
         && request.sessionId() != previous.sessionId()
         && (previousSource.getOpenLink() != null
             || isBacklogExpired(request.connectTimeNs() - Source.RECONNECT_GRACE_NS))

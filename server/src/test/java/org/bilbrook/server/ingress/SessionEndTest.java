@@ -1,10 +1,11 @@
 package org.bilbrook.server.ingress;
 
+import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.stream.Collectors;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateway 0 has cancel on disconnect, and gateway 1 does not. All durations are virtual. */
 class SessionEndTest {
+  private static final int LEASE_MS = 1000;
+  private static final int TOLERANCE_MS = 50;
   private static final int AFTER_TIMEOUT_MS = 1500;
   private static final int STANDBY_DELAY_MS = 1100;
 
@@ -96,46 +99,121 @@ class SessionEndTest {
     assertEquals("orders", describeFeed(0));
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-session-end-after-long-outage.md")
-  void publishesNoEndAfterLongOutageWhileOtherIngressIsUnreachable() {
+  @ParameterizedTest
+  @ValueSource(ints = {11_000, 12_500, 14_000, 14_500, 15_000, 15_500})
+  void publishesNoEndAfterLongOutageWhileOtherIngressIsUnreachable(int outageMs) {
     fixture.workerNetworks[1].close();
     fixture.simulation.isolateHost("ingress1");
-    runLeaderOutage(15_000);
+    runLeaderOutage(outageMs);
 
     assertEquals("orders", describeFeed(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 3300, 3600, 8000})
+  void publishesNoEndWhenUnreachableIngressHostReturns(int outageMs) {
+    stopEveryIngress();
+    fixture.simulation.isolateHost("ingress0");
+    fixture.simulation.isolateHost("ingress1");
+    fixture.runMilliseconds(outageMs);
+
+    fixture.simulation.healPartitions();
+    fixture.simulation.isolateHost("ingress1");
+    fixture.startWorker(0);
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+
+    assertEquals("orders", describeFeed(0));
+    assertTrue(fixture.gateways.getFirst().isLoggedOn());
+  }
+
+  @Test
+  void suspendsLeaseWhileNoIngressRuns() {
+    disconnectPausedClient();
+    stopEveryIngress();
+    fixture.gateways.getFirst().network.setPaused(false);
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+    fixture.startWorker(1);
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+
+    assertEquals("orders", describeFeed(0));
+  }
+
+  @Test
+  void suspendsLeaseWhileEveryIngressRefusesLogons() {
+    disconnectPausedClient();
+    List.of(fixture.workers).forEach(IngressWorker::requestDrain);
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+
+    assertEquals("orders", describeFeed(0));
+  }
+
+  /** Each of 40 other gateways logs on three times a second, which is within its limit. */
+  @Test
+  void extendsLeaseByAtMostFourSecondsWhileOtherFirmsLogOn() {
+    fixture.gateways.getFirst().network.close();
+    runLogonsOfOtherFirms(4900);
+    assertEquals("orders", describeFeed(0));
+
+    runLogonsOfOtherFirms(100 + TOLERANCE_MS);
+
+    assertEquals("orders end", describeFeed(0));
   }
 
   /**
    * Only an ingress can reveal a rollback, after which the end would take a lost order's number.
    */
   @Test
-  void restartedReplicaPublishesEndOnlyAfterIngressHasConnected() {
+  void restartedReplicaPublishesEndOneLeaseAfterIngressHasConnected() {
     fixture.gateways.forEach(gateway -> gateway.network.close());
     fixture.runMilliseconds(300);
     fixture.leader.crash();
-    fixture.workerNetworks[0].close();
-    fixture.workerNetworks[1].close();
+    stopEveryIngress();
     fixture.startNextLeader();
     fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
-    assertEquals("orders", describeFeed(0));
 
     fixture.startWorker(0);
-    fixture.runUntil(() -> fixture.workers[0].getStatus().isReady());
-    fixture.runMilliseconds(10);
 
-    assertEquals("orders end", describeFeed(0));
+    assertEndAfterOneLease();
+  }
+
+  /** The bound of "Session ends without an ingress" in docs/concepts/limits.md. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void publishesEndOneLeaseAfterSilentIngressReturns(int workerIndex) {
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.workerNetworks[1].setPaused(true);
+    fixture.gateways.forEach(gateway -> gateway.network.close());
+    fixture.runMilliseconds(5000 + AFTER_TIMEOUT_MS);
+
+    fixture.workerNetworks[workerIndex].setPaused(false);
+
+    assertEndAfterOneLease();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void publishesEndOneLeaseAfterIngressReturnsFromFailureOfAllNodes(int workerIndex) {
+    fixture.leader.crash();
+    stopEveryIngress();
+    fixture.gateways.forEach(gateway -> gateway.network.close());
+    fixture.runMilliseconds(AFTER_TIMEOUT_MS);
+    fixture.startNextLeader();
+    fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
+
+    fixture.startWorker(workerIndex);
+
+    assertEndAfterOneLease();
   }
 
   @Test
-  @ExpectedFailure("journal/bug-no-session-end-without-ingress.md")
-  void publishesEndWhileEveryIngressIsSilent() {
-    fixture.workerNetworks[0].setPaused(true);
-    fixture.workerNetworks[1].setPaused(true);
-    fixture.gateways.getFirst().network.close();
-    fixture.runMilliseconds(5000 + AFTER_TIMEOUT_MS);
+  void movesClientWhoseIngressCannotReachRestartedReplica() {
+    fixture.simulation.setDelay("gateway0", "ingress1", 200 * MILLISECOND_NS, 0);
+    fixture.runMilliseconds(2 * STANDBY_DELAY_MS);
+    fixture.simulation.partitionHosts("ingress0", "replica1");
+    runLeaderOutage(AFTER_TIMEOUT_MS);
 
-    assertEquals("orders end", describeFeed(0));
+    assertEquals("orders", describeFeed(0));
+    assertEquals("ingress1", fixture.gateways.getFirst().client.getIngressName());
   }
 
   @Test
@@ -238,6 +316,32 @@ class SessionEndTest {
     fixture.runMilliseconds(2 * AFTER_TIMEOUT_MS);
 
     assertEquals("orders", describeFeed(0));
+  }
+
+  private void assertEndAfterOneLease() {
+    fixture.runMilliseconds(LEASE_MS - TOLERANCE_MS);
+    assertEquals("orders", describeFeed(0));
+    fixture.runMilliseconds(2 * TOLERANCE_MS);
+    assertEquals("orders end", describeFeed(0));
+  }
+
+  private void stopEveryIngress() {
+    List.of(fixture.workerNetworks).forEach(network -> network.close());
+  }
+
+  private void disconnectPausedClient() {
+    fixture.gateways.getFirst().network.setPaused(true);
+    fixture.simulation.resetConnections("gateway0");
+    fixture.runMilliseconds(100);
+  }
+
+  private void runLogonsOfOtherFirms(int durationMs) {
+    int intervalMs = 8;
+    for (int index = 0; index < durationMs / intervalMs; index++) {
+      long instanceId = fixture.simulation.getTimeNs();
+      new RawGateway(fixture).sendMessage(RawGateway.createLogon(10 + index % 40, instanceId));
+      fixture.runMilliseconds(intervalMs);
+    }
   }
 
   private void runLeaderOutage(int outageMs) {

@@ -9,6 +9,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A session end is pending when a replica starts, whose log may be rolled back. */
 class UnconfirmedLogTest {
+  private static final int AFTER_LEASE_MS = 1010;
+
   private final SequencerFixture fixture = new SequencerFixture(1, 2);
 
   @ParameterizedTest
@@ -18,7 +20,7 @@ class UnconfirmedLogTest {
     restartWithPendingEnd();
 
     fixture.sources.getLast().reportStoredCommit(storedEpoch, storedIndex);
-    fixture.runMilliseconds(10);
+    runHealthySource(AFTER_LEASE_MS);
 
     assertEquals(isEndExpected ? 1 : 0, fixture.sequencer.getCounters().committedSequence.get());
   }
@@ -30,7 +32,7 @@ class UnconfirmedLogTest {
     restartReplica(false);
 
     fixture.sources.getLast().reportStoredCommit(1, 0);
-    fixture.runMilliseconds(10);
+    runHealthySource(AFTER_LEASE_MS);
     fixture.sources.getFirst().reportStoredCommit(lostCommit, false);
     fixture.runMilliseconds(10);
     fixture.forceRecovery();
@@ -47,7 +49,7 @@ class UnconfirmedLogTest {
     assertEquals(0, fixture.sequencer.getCounters().committedSequence.get());
 
     fixture.sources.getLast().reportStoredCommit(lastCommit, false);
-    fixture.runMilliseconds(10);
+    runHealthySource(AFTER_LEASE_MS);
 
     assertEquals(1, fixture.sequencer.getCounters().committedSequence.get());
   }
@@ -59,11 +61,14 @@ class UnconfirmedLogTest {
 
   private void disconnectGateway() {
     ScriptedSource stalled = fixture.sources.getFirst();
-    ScriptedSource healthy = fixture.sources.getLast();
     stalled.cancelsOnDisconnect = true;
     fixture.logOn(stalled, 0);
-    for (int elapsedMs = 0; elapsedMs < 600; elapsedMs += 10) {
-      healthy.closeThrough(fixture.getTimeNs());
+    runHealthySource(600);
+  }
+
+  private void runHealthySource(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      fixture.sources.getLast().closeThrough(fixture.getTimeNs());
       fixture.runMilliseconds(10);
     }
   }

@@ -178,6 +178,12 @@ final class ImpairedConnection implements Connection, DatagramSender {
   }
 
   @Override
+  public boolean isHandshaking() {
+    Connection realConnection = outbound.getRealConnection();
+    return realConnection != null && realConnection.isHandshaking();
+  }
+
+  @Override
   public boolean isConnected() {
     return isEstablished && !isClosed;
   }
