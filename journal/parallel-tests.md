@@ -83,4 +83,5 @@ them to the first compiler tier, with a stop-the-world collector, gained by itse
   old disk. Probably the first had not recovered yet, so that two of three replicas had lost their state.
   The same run reported two `late_accepted` orders, 42 ms after its start. Neither cause is confirmed.
 - Under the same conditions, `PlantedBugTest.reportsEarlyKeysUnderWideClockBoundMissingReplayAndCrash` failed
-  once: the report lacked the exit of the ingress that the test kills. The cause is unknown.
+  once: the report lacked the exit of the ingress that the test kills. The test found that process by the end of its
+  command line, which the JDK truncates at 4,096 bytes, and this checkout had a longer path. It now reads `/proc`.

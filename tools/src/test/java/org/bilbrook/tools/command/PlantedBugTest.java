@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -203,10 +204,21 @@ class PlantedBugTest {
 
   private static void killIngressWhileDraining(CommandProcess bench) {
     Polling.waitUntil("the benchmark drains", () -> bench.readOutput().contains("(draining)"));
-    bench
-        .getHandle()
-        .children()
-        .filter(node -> node.info().commandLine().orElse("").endsWith("ingress-2"))
-        .forEach(ProcessHandle::destroyForcibly);
+    for (ProcessHandle node : bench.getHandle().children().toList()) {
+      if (readCommandLine(node).endsWith("ingress-2\0")) {
+        node.destroyForcibly();
+        return;
+      }
+    }
+    throw new AssertionError("the benchmark has no child process for ingress-2");
+  }
+
+  /** {@link ProcessHandle.Info} truncates a command line at the page size. */
+  private static String readCommandLine(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
