@@ -100,3 +100,22 @@ that no earlier stamp follows.
 | **The application thread submits, and a frame's clock reading first submits what is due** | Kept |
 
 Their events reach the checker over a Unix domain socket every 10 ms, in the format of the recordings.
+
+## Baskets and larger orders at the peak rate
+
+With a Zipf exponent of 1.2, baskets of 1 to 10 and payloads of 32 to 64 bytes, 0.3.0 refused 11% in one run, and 0.1.0 0.007%. The
+11% did not recur, but two limits of the harness did. Each row has single runs of 30 s on an otherwise idle 32-core machine.
+
+| Ingress workers, relay workers, participant threads | Log | Latency p50, ms | Acknowledgement p99, ms | Refused |
+|---|---|---|---|---|
+| 3, 5, 5 | Whole | 1,050, 946, 552 | 687, 3,090, 354 | 0.19, 0.55, 0.001% |
+| 3, 5, 5 | 1 GiB retained | 1,240 under a profiler, 676 | 82, 48 | 0.008, 0.002% |
+| **4, 3, 6** | 1 GiB retained | 7.7 | 26 | 0.006% |
+| **4, 3, 6** | Whole | 17 | 1,430 | 0.03% |
+
+1. **The participant threads were saturated** at 770 MB/s each, where the layout assumed 1,100. Decryption took 44% of their samples and
+   digests 25%. A third machine held that layout at a p50 of 26 ms, so it is at the limit. The layout now gives such an audience two
+   threads for each relay worker.
+2. **The disk slows in mid-run,** as it did for [the peer](peer.md#the-peer-fell-a-second-behind): the commit's p99 was 191 ms with
+   the whole log, and 5 to 12 ms with retention. `peak.toml` writes 13 GB too, so this may explain its occasional p99 of 200 ms. The
+   harness still keeps the log, because 1 GiB is 8 s of history, and a scenario's participant may be away for longer.

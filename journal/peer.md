@@ -104,3 +104,28 @@ Each deletion stalls the syncs. A log under 4 GiB is therefore kept whole, as th
 
 **Wrong guess.** The stalls of 100 ms looked like lost datagrams, but the kernel dropped none. They all came 8 to 14 s after the
 logons. Each session first opens streams to all three members, and the drivers then unmapped the unused ones.
+
+## The peer fell a second behind
+
+`compare` printed a `p99_ratio` of 0.02, because the peer's p99 was about a second in half of its runs. Six runs of `peak.toml` on an
+otherwise idle machine recorded each second's largest latency, and Aeron's counters of each thread's longest duty cycle.
+
+- It is no single stall. No duty cycle exceeded 69 ms, and the longest were always the recorders' writes.
+- The peer kept up until second 11 or 12 in five runs and until second 22 in one. It then fell 0.8 to 1.9 s behind.
+- **Wrong guess:** the scenario's surge at second 12. Orders of second 11 were late too.
+
+By then the three members had written about 8 GB. The harness kept the logs whole, because it expected 3.2 GB each. That omitted the
+64 bytes of headers on each message, with which a log reaches 5.6 GB. This virtual disk slows once that much has been written to new
+blocks. The host's write-back limit is the likely reason, which cannot be seen from inside.
+
+| | p99, ms | vCPU wait, s |
+|---|---|---|
+| Whole log | 829, 1,382, 989, 1,202, 1,235, 511 | 46, 62 and 2 for each two runs |
+| **Headers counted, so 1 GiB is retained** | 8.7, 7.7, 7.9 | 19, 4, 1 |
+
+The rows are from two machines, and did not alternate. **Deletion costs the peer:** its whole-log runs that did not fall behind had
+5.2 to 6.5 ms, so a ratio against 7.9 flatters the service by up to a half. Two shorter trials with whole logs would avoid both effects,
+and have not been tried.
+
+Whatever the cause, a run in which the peer's p99 reaches 20 ms now gives no ratio. That is the limit of the search for the highest
+rate. A rule on p99 over p50 was rejected, since two of the six runs had a p50 of 0.3 s.
