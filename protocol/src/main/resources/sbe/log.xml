@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.log" id="4" version="3" byteOrder="littleEndian"
+    package="org.bilbrook.protocol.sbe.log" id="4" version="4" byteOrder="littleEndian"
     description="Between replicas. Each dials every other, with several flows. Requests travel in fragments over all flows, and replies return on the first. Positions are byte offsets in the log.">
   <xi:include href="common-types.xml"/>
   <types>
@@ -126,6 +126,14 @@
   <sbe:message name="ForwardedSnapshot" id="17" description="Travels as a request">
     <field name="offer" id="1" type="OfferedLog"/>
     <data name="content" id="2" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="MarkerRequest" id="18" description="Asks the leader to append and commit a marker. Repeated until it is answered">
+    <field name="requestId" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="MarkerReply" id="19" description="The first record from position on was appended after the request arrived, and is committed">
+    <field name="requestId" id="1" type="int64"/>
+    <field name="term" id="2" type="int64"/>
+    <field name="position" id="3" type="int64"/>
   </sbe:message>
   <sbe:message name="Hello" id="11" description="The first message in each direction of a flow">
     <field name="streamId" id="1" type="int64" description="The same for all flows of one stream"/>

@@ -29,17 +29,9 @@ interface BatchCursor extends Closeable {
       return () -> new RecordingCursor(source);
     }
 
-    Supplier<LogReader> readers = LogDirectory.createReaderFactory(findLogDirectory(source));
+    Supplier<LogReader> readers =
+        LogDirectory.createReaderFactory(LogDirectory.findLogDirectory(source));
     return () -> new LogCursor(readers.get());
-  }
-
-  /** Returns the directory with the segments: {@code source}, or the log of a data directory. */
-  static Path findLogDirectory(Path source) {
-    if (!Files.isDirectory(source)) {
-      throw new IllegalArgumentException(source + " is not a directory");
-    }
-    Path nested = source.resolve("log");
-    return Files.isDirectory(nested) ? nested : source;
   }
 
   boolean moveToFirst() throws IOException;

@@ -1,7 +1,6 @@
 package org.bilbrook.audit;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -62,7 +61,7 @@ public final class HistorySearch implements AutoCloseable {
 
   /** Opens a replica's data directory, a backup or an export directory, and modifies nothing. */
   public HistorySearch(Path source) {
-    Path directory = BatchCursor.findLogDirectory(source);
+    Path directory = LogDirectory.findLogDirectory(source);
     StoredRange range = LogDirectory.loadRange(directory);
     lastCommittedIndex = range.getLastPosition();
     segments = new PinnedSegments(new FileDisk(directory), range.withEntriesInDoubt());
@@ -74,16 +73,24 @@ public final class HistorySearch implements AutoCloseable {
         throw new IllegalArgumentException(source + " holds no committed entry");
       }
       firstEntry = first;
-      lastEntry = findLastEntry();
+      lastEntry = findLastEntry(reader.getLastIndex());
     } catch (RuntimeException e) {
       close();
       throw e;
     }
   }
 
-  /** See {@link LogDirectory#awaitCatchUp}; {@code source} is as for the constructor. */
-  public static boolean awaitCatchUp(Path source, Duration timeout) {
-    return LogDirectory.awaitCatchUp(BatchCursor.findLogDirectory(source), timeout);
+  /** Returns the position of the last record that the source shows to be committed. */
+  public long getLastCommittedIndex() {
+    return lastCommittedIndex;
+  }
+
+  /** Returns the sequence number after the last committed entry, or 0 without one. */
+  public long readNextSequence() {
+    return firstEntry.index <= lastCommittedIndex
+            && readEntry(findLastEntry(lastCommittedIndex).index)
+        ? entry.getNextSequence()
+        : 0;
   }
 
   public long getFirstUtcNs() {
@@ -254,12 +261,12 @@ public final class HistorySearch implements AutoCloseable {
     return batch.isSessionEnd(index) ? LoggedOutcome.Kind.SESSION_END : LoggedOutcome.Kind.RESULT;
   }
 
-  private EntryTimes findLastEntry() {
+  private EntryTimes findLastEntry(long maxIndex) {
     EntryTimes last = firstEntry;
-    for (long high = reader.getLastIndex(); last.index < high; ) {
+    for (long high = maxIndex; last.index < high; ) {
       long middle = (last.index + high + 1) >>> 1;
       EntryTimes found = readTimes(middle);
-      if (found == null) {
+      if (found == null || found.index > maxIndex) {
         high = middle - 1;
       } else {
         last = found;

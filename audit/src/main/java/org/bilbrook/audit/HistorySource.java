@@ -13,23 +13,31 @@ public final class HistorySource {
   private final BatchCursor.Factory storedCursors;
   private final boolean hasEntriesInDoubt;
   private final boolean lacksManifest;
+  private final long lastCommittedIndex;
 
   /** Inspects a recording file, a log directory, or a replica's data directory. */
   public HistorySource(Path source) {
     if (Files.isDirectory(source)) {
-      Path directory = BatchCursor.findLogDirectory(source);
+      Path directory = LogDirectory.findLogDirectory(source);
       StoredRange range = LogDirectory.loadRange(directory);
       committedCursors = () -> new LogCursor(LogDirectory.openReader(directory, range));
       storedCursors =
           () -> new LogCursor(LogDirectory.openReader(directory, range.withEntriesInDoubt()));
       hasEntriesInDoubt = range.hasEntriesInDoubt();
       lacksManifest = range.lacksManifest();
+      lastCommittedIndex = range.getLastPosition();
     } else {
       committedCursors = BatchCursor.createFactory(source);
       storedCursors = committedCursors;
       hasEntriesInDoubt = false;
       lacksManifest = false;
+      lastCommittedIndex = -1;
     }
+  }
+
+  /** Returns the position of a log's last committed record, or -1. */
+  public long getLastCommittedIndex() {
+    return lastCommittedIndex;
   }
 
   public SequenceRange readCommittedRange() throws IOException {

@@ -57,9 +57,14 @@ final class DeliveriesCommand implements Callable<Integer> {
   }
 
   private static List<String> readFirmNames(Path source) throws IOException {
+    CompletenessCheck completeness = CompletenessCheck.awaitMarker(source);
     return RetainedHistory.readHistory(
         () -> {
           try (var history = new HistorySearch(source)) {
+            completeness.checkEnd(
+                history.getLastCommittedIndex(),
+                history.readNextSequence(),
+                "--names may lack firms");
             return history.readFirms().stream().map(Firm::name).toList();
           }
         });

@@ -37,6 +37,7 @@ final class ExplainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    CompletenessCheck completeness = CompletenessCheck.awaitMarker(source);
     Explanation explanation =
         RetainedHistory.readHistory(() -> OrderExplainer.explainPair(source, sequenceA, sequenceB));
     System.out.printf(ROW_FORMAT, "", "first", "second");
@@ -62,6 +63,7 @@ final class ExplainCommand implements Callable<Integer> {
           explanation.cycle().stream().map(String::valueOf).collect(Collectors.joining(" -> ")),
           explanation.first().sequence());
     }
+    completeness.checkStoredEnd("the explanation holds, but later orders may be missing");
     return 0;
   }
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.function.BiFunction;
 import org.bilbrook.audit.SequenceRange;
 import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.log.storage.LogCopier;
@@ -22,7 +22,6 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "log", description = "Create, back up, restore and repair the replicated log.")
 final class LogCommand {
-  static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(15);
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -126,14 +125,7 @@ final class LogCommand {
           directory + " is not a readable directory; run this on the host of " + name);
     }
     LogNodeService.checkDurability(clusterOptions.loadCluster(), backupDirectory);
-    boolean isCaughtUp = LogDirectory.awaitCatchUp(directory, CATCH_UP_TIMEOUT);
-    printCopy(backupDirectory, LogDirectory.createBackup(directory, backupDirectory));
-    if (!isCaughtUp) {
-      throw new IOException(
-          ("%s is usable, but may lack acknowledged orders: %s is running, and did not catch up"
-                  + " with a leader within %d s. If another replica leads, back up that one")
-              .formatted(backupDirectory, name, CATCH_UP_TIMEOUT.toSeconds()));
-    }
+    copyLog(directory, backupDirectory, LogDirectory::createBackup);
   }
 
   @Command(
@@ -146,7 +138,7 @@ final class LogCommand {
       throws IOException {
     Path directory = getLogDirectory(clusterOptions, name);
     LogNodeService.checkDurability(clusterOptions.loadCluster(), directory);
-    printCopy(directory, LogDirectory.restoreBackup(backupDirectory, directory));
+    copyLog(backupDirectory, directory, LogDirectory::restoreBackup);
   }
 
   private static Path getLogDirectory(ClusterOptions clusterOptions, String name) {
@@ -157,11 +149,18 @@ final class LogCommand {
     return node.getLogDirectory();
   }
 
-  private void printCopy(Path directory, LogCopier.Result result) throws IOException {
+  private void copyLog(Path source, Path directory, BiFunction<Path, Path, LogCopier.Result> copier)
+      throws IOException {
+    CompletenessCheck completeness = CompletenessCheck.awaitMarker(source);
+    LogCopier.Result result = copier.apply(source, directory);
+    SequenceRange range = SequenceRange.readRange(directory);
     getOutput()
         .printf(
-            "Segments copied: %d. %s holds %s.%n",
-            result.copiedSegmentCount(), directory, SequenceRange.readRange(directory));
+            "Segments copied: %d. %s holds %s.%n", result.copiedSegmentCount(), directory, range);
+    completeness.checkEnd(
+        result.version().endPosition() - 1,
+        range.next(),
+        directory + " is usable, but may lack acknowledged orders");
     if (result.hasOmittedEntries()) {
       throw new IOException(
           directory

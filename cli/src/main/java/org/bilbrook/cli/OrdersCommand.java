@@ -48,16 +48,15 @@ final class OrdersCommand implements Callable<Integer> {
   private long rowCount;
   private long inDoubtRowCount;
   private boolean hasPrinted;
-  private boolean isCaughtUp;
 
   @Override
   public Integer call() throws IOException {
     timeRange.checkRange();
-    isCaughtUp = HistorySearch.awaitCatchUp(source, LogCommand.CATCH_UP_TIMEOUT);
-    return RetainedHistory.readHistory(this::printOutcomes);
+    CompletenessCheck completeness = CompletenessCheck.awaitMarker(source);
+    return RetainedHistory.readHistory(() -> printOutcomes(completeness));
   }
 
-  private int printOutcomes() throws IOException {
+  private int printOutcomes(CompletenessCheck completeness) throws IOException {
     output.replace(0, output.length(), HEADER);
     rowCount = 0;
     inDoubtRowCount = 0;
@@ -68,6 +67,10 @@ final class OrdersCommand implements Callable<Integer> {
           outcome -> appendRow(outcome, getOutcomeName(outcome)),
           this::appendRowInDoubt);
       flushOutput();
+      completeness.checkEnd(
+          search.getLastCommittedIndex(),
+          search.readNextSequence(),
+          "the CSV may lack outcomes after " + formatTime(search.getLastUtcNs()));
       if (inDoubtRowCount > 0) {
         throw new IOException(
             "the last "
@@ -76,15 +79,6 @@ final class OrdersCommand implements Callable<Integer> {
                 + source
                 + " does not show whether they were committed. Start the replicas, and repeat this"
                 + " on one that is ready");
-      }
-      if (!isCaughtUp && timeRange.getToNs() > search.getLastUtcNs()) {
-        throw new IOException(
-            ("the CSV may lack outcomes after %s: the replica of %s did not catch up with a leader"
-                    + " within %d s. If another replica leads, read that one")
-                .formatted(
-                    formatTime(search.getLastUtcNs()),
-                    source,
-                    LogCommand.CATCH_UP_TIMEOUT.toSeconds()));
       }
       if (rowCount == 0) {
         System.err.printf(

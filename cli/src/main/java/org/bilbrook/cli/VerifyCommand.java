@@ -37,10 +37,11 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    return RetainedHistory.readHistory(this::verifySource);
+    CompletenessCheck completeness = CompletenessCheck.awaitMarker(source);
+    return RetainedHistory.readHistory(() -> verifySource(completeness));
   }
 
-  private int verifySource() throws IOException {
+  private int verifySource(CompletenessCheck completeness) throws IOException {
     var history = new HistorySource(source);
     SequenceRange range = history.readCommittedRange();
     Optional<String> entriesInDoubt = history.describeEntriesInDoubt();
@@ -59,6 +60,8 @@ final class VerifyCommand implements Callable<Integer> {
           difference.sequence(), difference.batchNumber(), difference.reason());
       return 1;
     }
+    completeness.checkEnd(
+        history.getLastCommittedIndex(), range.next(), "acknowledged orders may be unverified");
     if (result.skippedBatchCount() > 0) {
       throw new IOException(
           "the oldest %,d batches cannot be verified, because their model is in an earlier segment than %s holds"

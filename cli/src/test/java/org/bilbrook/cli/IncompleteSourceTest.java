@@ -88,7 +88,7 @@ class IncompleteSourceTest {
     assertFails(expected, "log", "restore", configOption, "replica-2", log);
   }
 
-  /** Imitates a running replica whose catch-up counter does not advance. */
+  /** Imitates a running replica that obtains no marker. */
   @Test
   void ordersReportsReplicaThatIsBehindItsLeader() throws IOException {
     Path lockFile = Files.write(log.resolve("lock"), new byte[Long.BYTES]);
@@ -96,8 +96,25 @@ class IncompleteSourceTest {
 
     try (var channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
         var _ = channel.lock()) {
-      assertFails("did not catch up with a leader", "orders", log);
+      // A later entry can hold an earlier UTC time, so a past range needs the marker too.
+      assertFails("did not catch up with a leader", "orders", log, "--to=2020-01-01T00:00:00Z");
     }
+  }
+
+  @Test
+  void everyCommandStatesEndOfStoppedReplica() {
+    String expectedText = "Its committed log ends at sequence number " + lastSequence + ";";
+    Path backup = directory.resolve("backup");
+
+    for (String output :
+        List.of(
+            runSuccessfully("orders", log, "--refused"),
+            runSuccessfully("verify", log),
+            runSuccessfully("explain", 1, 2, "--source", log),
+            runSuccessfully("log", "backup", configOption, "replica-1", backup))) {
+      assertTrue(output.contains(expectedText), output);
+    }
+    assertFalse(runSuccessfully("verify", backup).contains("No replica runs"));
   }
 
   @Test

@@ -203,7 +203,12 @@ class SupervisionTest {
   }
 
   private static List<String[]> readRows(Object... arguments) {
-    return runSuccessfully(arguments).lines().skip(1).map(line -> line.split(",", -1)).toList();
+    return runSuccessfully(arguments)
+        .lines()
+        .skip(1)
+        .filter(line -> !line.startsWith("No replica runs on ")) // From standard error.
+        .map(line -> line.split(",", -1))
+        .toList();
   }
 
   private static List<String> sendOrders(String firm, Predicate<Outcomes> isComplete)

@@ -71,6 +71,7 @@ public final class Consensus implements Agent {
   private final Election election;
   private final Forwarder forwarder;
   private final Recovery recovery;
+  private final MarkerRequests markerRequests;
   private final PeerNetwork peerNetwork;
   private final StallMonitor stalls;
   private final AtomicLong observedPosition = new AtomicLong();
@@ -79,7 +80,6 @@ public final class Consensus implements Agent {
   private volatile Summary summary;
   private volatile Set<String> unfitNames = Set.of();
   private volatile long lostCommitEpochId;
-  private volatile long leaderCommitPosition = Long.MAX_VALUE;
   private volatile long leaderlessNs;
   private volatile boolean isCommitMissingFromMajority;
   private long observedEpochId;
@@ -132,6 +132,7 @@ public final class Consensus implements Agent {
         new Forwarder(
             context, leader, follower, election, storage.delivery(), this::getReportedBoundary);
     recovery = new Recovery(context, follower, this::createReport);
+    markerRequests = new MarkerRequests(context, leader, follower);
     peerNetwork = new PeerNetwork(network, context, new Receiver());
     observedEpochId = context.state().getEpoch().id();
     summary = createSummary();
@@ -142,12 +143,8 @@ public final class Consensus implements Agent {
     return summary;
   }
 
-  /**
-   * Returns the leader's commit position, which may be beyond this log, or {@link Long#MAX_VALUE}
-   * if no live leader has sent one. Thread-safe; at most one heartbeat interval old.
-   */
-  public long getLeaderCommitPosition() {
-    return leaderCommitPosition;
+  public MarkerRequests getMarkerRequests() {
+    return markerRequests;
   }
 
   /** Returns the time since this replica started, led or had a live leader. Thread-safe. */
@@ -289,9 +286,8 @@ public final class Consensus implements Agent {
       if (leader.isActive()) {
         superviseLeadership();
       }
+      markerRequests.sendOpenRequest();
       summary = createSummary();
-      leaderCommitPosition =
-          leader.isActive() ? tail.getCommitPosition() : follower.getLeaderCommitPosition();
       lastLeaderNs = summary.leaderName() == null ? lastLeaderNs : nowNs;
       leaderlessNs = nowNs - lastLeaderNs;
       isCommitMissingFromMajority =
@@ -525,6 +521,11 @@ public final class Consensus implements Agent {
     @Override
     public Forwarder getForwarder() {
       return forwarder;
+    }
+
+    @Override
+    public MarkerRequests getMarkerRequests() {
+      return markerRequests;
     }
 
     @Override

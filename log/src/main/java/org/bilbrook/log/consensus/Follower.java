@@ -39,7 +39,6 @@ final class Follower {
   private long repliedInboundOffset;
   private long confirmedPosition;
   private long announcedLimit;
-  private long leaderCommitPosition = Long.MAX_VALUE;
 
   Follower(ConsensusContext context, LogDelivery delivery) {
     this.context = context;
@@ -52,11 +51,6 @@ final class Follower {
   /** Returns the leader if it is connected and was heard within the election timeout. */
   @Nullable Peer getLiveLeader() {
     return clock.getNowNs() - lastMessageNs < clock.getElectionTimeoutNs() ? leader : null;
-  }
-
-  /** See {@link Consensus#getLeaderCommitPosition}. */
-  long getLeaderCommitPosition() {
-    return getLiveLeader() == null ? Long.MAX_VALUE : leaderCommitPosition;
   }
 
   void forgetLeader() {
@@ -128,7 +122,6 @@ final class Follower {
     connection = source;
     lastMessageNs = clock.getNowNs();
     announcedLimit = 0;
-    leaderCommitPosition = Long.MAX_VALUE;
     // Records of this term came from this leader, and may be newer than the probe.
     long boundary =
         tail.getVersion().lastTerm() == term
@@ -164,7 +157,6 @@ final class Follower {
     if (!isMatched) {
       throw new FormatException("an append arrived before the snapshot");
     }
-    leaderCommitPosition = append.commitPosition();
     appendRecords(buffer, append.limit(), endOffset, append.commitPosition());
   }
 

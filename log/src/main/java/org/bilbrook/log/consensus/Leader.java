@@ -60,6 +60,11 @@ final class Leader {
     return isActive;
   }
 
+  /** Returns false before the term's first record, and during a transfer. */
+  boolean canAppendMarker() {
+    return isActive && termStartPosition > 0 && transferTarget == null;
+  }
+
   /** See {@link SuspensionPolicy#setHalted}. */
   void setHalted(boolean isHalted) {
     suspensionPolicy.setHalted(isHalted);
@@ -170,7 +175,7 @@ final class Leader {
         && stalls.isDiskStalled()
         && durablePosition == tail.getEndPosition()) {
       tail.appendMarker(false); // Shows whether the followers' disks work.
-    } else if (termStartPosition > 0 && transferTarget == null) {
+    } else if (canAppendMarker()) {
       suspensionPolicy.updateSuspensions();
       recordIdleCommit();
     }

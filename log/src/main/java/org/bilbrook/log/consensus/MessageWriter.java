@@ -14,6 +14,8 @@ import org.bilbrook.protocol.sbe.log.ForwardRequestEncoder;
 import org.bilbrook.protocol.sbe.log.ForwardedRecordsEncoder;
 import org.bilbrook.protocol.sbe.log.ForwardedSnapshotEncoder;
 import org.bilbrook.protocol.sbe.log.InstallSnapshotEncoder;
+import org.bilbrook.protocol.sbe.log.MarkerReplyEncoder;
+import org.bilbrook.protocol.sbe.log.MarkerRequestEncoder;
 import org.bilbrook.protocol.sbe.log.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.log.OfferedLogEncoder;
 import org.bilbrook.protocol.sbe.log.ProbeEncoder;
@@ -50,6 +52,8 @@ final class MessageWriter {
   private final ForwardRequestEncoder forwardRequest = new ForwardRequestEncoder();
   private final ForwardedRecordsEncoder forwardedRecords = new ForwardedRecordsEncoder();
   private final ForwardedSnapshotEncoder forwardedSnapshot = new ForwardedSnapshotEncoder();
+  private final MarkerRequestEncoder markerRequest = new MarkerRequestEncoder();
+  private final MarkerReplyEncoder markerReply = new MarkerReplyEncoder();
 
   void sendStatusRequest(@Nullable StripedSender stream, long round) {
     sendRequest(stream, statusRequest.wrapAndApplyHeader(buffer, 0, header).round(round));
@@ -203,6 +207,19 @@ final class MessageWriter {
   void sendForwardedSnapshot(StripedSender stream, ForwardOffer offer, byte[] content) {
     encodeOffer(forwardedSnapshot.wrapAndApplyHeader(buffer, 0, header).offer(), offer);
     sendRequest(stream, forwardedSnapshot.putContent(content, 0, content.length));
+  }
+
+  void sendMarkerRequest(@Nullable StripedSender stream, long requestId) {
+    sendRequest(stream, markerRequest.wrapAndApplyHeader(buffer, 0, header).requestId(requestId));
+  }
+
+  void sendMarkerReply(Connection connection, long requestId, long term, long position) {
+    markerReply
+        .wrapAndApplyHeader(buffer, 0, header)
+        .requestId(requestId)
+        .term(term)
+        .position(position);
+    sendReply(connection, markerReply);
   }
 
   private void sendRecords(

@@ -18,6 +18,8 @@ import org.bilbrook.protocol.sbe.log.ForwardRequestDecoder;
 import org.bilbrook.protocol.sbe.log.ForwardedRecordsDecoder;
 import org.bilbrook.protocol.sbe.log.ForwardedSnapshotDecoder;
 import org.bilbrook.protocol.sbe.log.InstallSnapshotDecoder;
+import org.bilbrook.protocol.sbe.log.MarkerReplyDecoder;
+import org.bilbrook.protocol.sbe.log.MarkerRequestDecoder;
 import org.bilbrook.protocol.sbe.log.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.log.OfferedLogDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeDecoder;
@@ -48,6 +50,8 @@ final class PeerNetwork {
 
     Forwarder getForwarder();
 
+    MarkerRequests getMarkerRequests();
+
     void onStatusRequest(Peer peer, Connection connection, long round);
 
     void onStatusReport(Peer peer, long round, ReplicaReport report);
@@ -72,6 +76,8 @@ final class PeerNetwork {
   private final ForwardedRecordsDecoder forwardedRecords = new ForwardedRecordsDecoder();
   private final ForwardedSnapshotDecoder forwardedSnapshot = new ForwardedSnapshotDecoder();
   private final FlowReportDecoder flowReport = new FlowReportDecoder();
+  private final MarkerRequestDecoder markerRequest = new MarkerRequestDecoder();
+  private final MarkerReplyDecoder markerReply = new MarkerReplyDecoder();
 
   PeerNetwork(Network network, ConsensusContext context, Receiver receiver) {
     this.receiver = receiver;
@@ -145,6 +151,10 @@ final class PeerNetwork {
           receiver
               .getElection()
               .onCancelTransfer(cancelTransfer.wrapAndApplyHeader(buffer, offset, header).term());
+      case MarkerRequestDecoder.TEMPLATE_ID -> {
+        markerRequest.wrapAndApplyHeader(buffer, offset, header);
+        receiver.getMarkerRequests().onRequest(peer, connection, markerRequest.requestId());
+      }
       case ForwardRequestDecoder.TEMPLATE_ID -> {
         forwardRequest.wrapAndApplyHeader(buffer, offset, header);
         var termEnds = new ArrayList<LogVersion>();
@@ -180,6 +190,12 @@ final class PeerNetwork {
       case StatusReportDecoder.TEMPLATE_ID -> {
         statusReport.wrapAndApplyHeader(buffer, offset, header);
         receiver.onStatusReport(peer, statusReport.round(), decodeReport(peer));
+      }
+      case MarkerReplyDecoder.TEMPLATE_ID -> {
+        markerReply.wrapAndApplyHeader(buffer, offset, header);
+        receiver
+            .getMarkerRequests()
+            .onReply(markerReply.requestId(), markerReply.term(), markerReply.position());
       }
       case FlowReportDecoder.TEMPLATE_ID ->
           Objects.requireNonNull(peer.outbound)

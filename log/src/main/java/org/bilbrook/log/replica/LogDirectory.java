@@ -3,7 +3,6 @@ package org.bilbrook.log.replica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -28,7 +27,6 @@ import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
 
 /** Operations on a replica's log directory that need no running replica. */
 public final class LogDirectory {
-  private static final String LOCK_NAME = "lock";
 
   /** A log that commits nothing for this long counts as stopped. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
@@ -132,12 +130,13 @@ public final class LogDirectory {
     return new SegmentReader(new FileDisk(directory), LogFiles.SEGMENT_LENGTH, range);
   }
 
-  /**
-   * Waits until the replica that runs on {@code directory}, in another process, has stored what its
-   * leader has committed. Returns false after {@code timeout}, and true if no replica runs.
-   */
-  public static boolean awaitCatchUp(Path directory, Duration timeout) {
-    return CatchUpCounter.awaitCatchUp(directory.resolve(LOCK_NAME), timeout);
+  /** Returns the directory with the segments: {@code source}, or the log of a data directory. */
+  public static Path findLogDirectory(Path source) {
+    if (!Files.isDirectory(source)) {
+      throw new IllegalArgumentException(source + " is not a directory");
+    }
+    Path nested = source.resolve("log");
+    return Files.isDirectory(nested) ? nested : source;
   }
 
   /** Copies a replica's log, which may be running, to a new directory or an earlier backup. */
@@ -178,13 +177,11 @@ public final class LogDirectory {
     try {
       FileChannel channel =
           FileChannel.open(
-              directory.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      try {
-        if (channel.tryLock(0, 1, false) != null) {
-          return channel;
-        }
-      } catch (OverlappingFileLockException e) {
-        // This process holds the lock, which is reported like any other holder.
+              directory.resolve(DirectoryLock.FILE_NAME),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE);
+      if (DirectoryLock.WRITER.tryAcquireLock(channel) != null) {
+        return channel;
       }
       channel.close();
       throw new IllegalArgumentException(directory + " is in use by a running replica");

@@ -72,6 +72,7 @@ public final class LogService implements AutoCloseable {
       Disk disk = diskFactory.apply(directory);
       FileChannel lockFile = LogDirectory.lockDirectory(directory);
       resources.push(lockFile);
+      DirectoryLock.REPLICA.acquireLock(lockFile);
       var writerThread = new DiskThread(WRITER_THREAD_NAME, WRITER_INTERVAL_NS, errorHandler);
       var maintenanceThread =
           new DiskThread("log-maintenance", MAINTENANCE_INTERVAL_NS, errorHandler);
@@ -104,7 +105,7 @@ public final class LogService implements AutoCloseable {
       maintenanceThread.start(() -> {}, replica.getMaintenanceAgents());
       resources.push(writerThread);
       resources.push(maintenanceThread);
-      startCatchUpCounter(lockFile, errorHandler);
+      startMarkerServer(lockFile, errorHandler);
       EventLoop historyLoop =
           EventLoop.start(
               "log-history",
@@ -195,14 +196,14 @@ public final class LogService implements AutoCloseable {
     resources.clear();
   }
 
-  private void startCatchUpCounter(FileChannel lockFile, ErrorHandler errorHandler) {
-    var counter =
-        new CatchUpCounter(
+  private void startMarkerServer(FileChannel lockFile, ErrorHandler errorHandler) {
+    var server =
+        new MarkerServer(
             lockFile,
-            replica.getConsensus()::getLeaderCommitPosition,
-            () -> replica.getStatus().durableIndex());
-    var thread = new DiskThread("log-catch-up", CatchUpCounter.INTERVAL_NS, errorHandler);
-    thread.start(() -> {}, List.of(counter));
+            new SecureRandom().nextLong(Long.MAX_VALUE / 2),
+            replica.getConsensus().getMarkerRequests()::pollMarkerPosition);
+    var thread = new DiskThread("log-markers", MarkerServer.POLL_INTERVAL_NS, errorHandler);
+    thread.start(() -> {}, List.of(server));
     resources.push(thread);
   }
 

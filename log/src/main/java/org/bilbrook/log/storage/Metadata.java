@@ -40,7 +40,7 @@ public record Metadata(
   }
 
   /** Returns whether {@link LogCopier} wrote this, and no replica has joined a cluster with it. */
-  boolean isBackup() {
+  public boolean isBackup() {
     return epoch.isRestoring() && clusterIdentity.isEmpty();
   }
 
