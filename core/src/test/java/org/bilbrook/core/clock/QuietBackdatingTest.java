@@ -35,6 +35,27 @@ class QuietBackdatingTest {
   }
 
   @Test
+  @ExpectedFailure("journal/bug-backdating-flag-outlasts-cause.md")
+  void backdaterWithOverestimatedExcessKeepsFlagAfterLogon() {
+    for (long seed = 1; seed <= 10; seed++) {
+      // Each order waits for nearly a whole frame interval, which the excess includes.
+      SimulatedGateway backdater = createGateway(seed);
+      backdater.backdatingUs = timeS -> -200;
+      backdater.frameIntervalUs = 4_000;
+      backdater.maxOrderPhase = 0.01;
+      backdater.runUntil(3);
+      backdater.reconnect();
+      backdater.clearStatistics();
+      backdater.maxOrderPhase = 1;
+      backdater.frameIntervalUs = 1_500;
+      backdater.orderProbability = 0.0015;
+      backdater.runUntil(15);
+
+      assertEquals(Set.of(ClockStatus.BACKDATING), backdater.statuses, "seed " + seed);
+    }
+  }
+
+  @Test
   void quietGatewayThatBatchesIsNotFlagged() {
     setLowOrderRate(4_000);
     gateway.runUntil(60);

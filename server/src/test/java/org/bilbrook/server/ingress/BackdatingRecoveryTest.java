@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +46,7 @@ class BackdatingRecoveryTest {
     "3, 1000, 100",
     "4, 300, 100",
     "5, 300, 100",
+    "103, 300, 3",
     "105, 300, 100"
   })
   void continuedBackdatingKeepsFlagAfterLogon(
@@ -62,12 +62,6 @@ class BackdatingRecoveryTest {
     assertEquals(List.of(ClockStatus.BACKDATING), gateway.clockNotices);
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-backdating-flag-outlasts-cause.md")
-  void continuedBackdatingKeepsFlagAfterLogonWithOverestimatedExcess() {
-    continuedBackdatingKeepsFlagAfterLogon(103, 300, 3);
-  }
-
   /** {@code GatewayClient} lowers its send limit after a frame that leaves after its deadline. */
   @Test
   void frameOfFlaggedGatewayIsNotDueBeforeItsOrder() {
@@ -75,6 +69,8 @@ class BackdatingRecoveryTest {
 
     for (int count = 0; count < 10; count++) {
       submitOrders(1, 100, 1000);
+      // Sends a periodic frame that has become due since the fixture's last tick.
+      gateway.client.doWork();
       gateway.submitOrder(-MILLISECOND_NS);
       long delayNs = gateway.client.getNextDeadlineNs() - gateway.network.getClock().nanoTime();
       assertTrue(delayNs >= 0 && delayNs < 50_000, "delayNs " + delayNs);
