@@ -13,7 +13,7 @@
     <group name="firms" id="1" description="In order of firm id">
       <field name="maxOrdersPerSecond" id="1" type="int64"/>
       <field name="pinnedDelayNs" id="2" type="int64"/>
-      <field name="roles" id="3" type="uint8" description="Bit 0 gateway, 1 participant, 2 publisher, 3 results"/>
+      <field name="roles" id="3" type="uint8" description="Bit 0 gateway, 1 participant, 2 publisher, 3 results, 4 reference"/>
       <field name="isRevoked" id="4" type="uint8"/>
       <field name="isSuspended" id="8" type="uint8" sinceVersion="2"/>
       <field name="maxUplinkDelayNs" id="9" type="int64" sinceVersion="2"/>

@@ -34,6 +34,7 @@ public final class BilbrookCommand {
   private static final Class<?>[] SUBCOMMANDS = {
     LocalCommand.class,
     SubmitCommand.class,
+    ReferenceCommand.class,
     TailCommand.class,
     ExampleEngineCommand.class,
     InitCommand.class,

@@ -73,7 +73,8 @@ final class FirmCommand {
               paramLabel = "ROLE",
               defaultValue = FirmCsvReader.DEFAULT_ROLES,
               description =
-                  "Of gateway, participant, results and publisher (default: ${DEFAULT-VALUE}).")
+                  "Of gateway, participant, results, publisher and reference"
+                      + " (default: ${DEFAULT-VALUE}).")
           Set<FirmRole> roles,
       @Option(
               names = "--gateways",

@@ -8,8 +8,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import org.apache.commons.math3.stat.StatUtils;
 
@@ -64,6 +66,7 @@ final class ErrorFitter {
     final int groupIndex;
     Mean centre = new Mean(0, 0);
     Mean skew = new Mean(0, 0);
+    ZoneBias.Estimate bias = ZoneBias.Estimate.NONE;
 
     Gateway(
         ClockSummary summary, ErrorModel model, double vote, double pathVariance, int groupIndex) {
@@ -78,8 +81,9 @@ final class ErrorFitter {
       return summary.path().halfRoundTripNs();
     }
 
+    /** Returns the baseline less the bias of the zone's time source. */
     double getBaselineNs() {
-      return summary.path().baselineNs();
+      return summary.path().baselineNs() - bias.valueNs();
     }
   }
 
@@ -93,10 +97,12 @@ final class ErrorFitter {
 
   private final List<List<Gateway>> workers;
 
+  private final Set<Integer> referenceIds;
   private final Prior prior;
   private final double referenceDelayNs;
 
-  private ErrorFitter(List<PathGroup> pathGroups, Prior prior) {
+  private ErrorFitter(List<PathGroup> pathGroups, Set<Integer> referenceIds, Prior prior) {
+    this.referenceIds = referenceIds;
     this.prior = prior;
     Map<Integer, Long> gatewayCounts =
         pathGroups.stream()
@@ -128,7 +134,8 @@ final class ErrorFitter {
   }
 
   /** Returns an estimate for each gateway that has a baseline, by gateway identifier. */
-  static Map<Integer, MarketFit.Estimate> estimateErrors(Collection<ClockSummary> summaries) {
+  static Map<Integer, MarketFit.Estimate> estimateErrors(
+      Collection<ClockSummary> summaries, Set<Integer> referenceIds) {
     List<PathGroup> groups =
         PathGroup.findGroups(
             summaries.stream()
@@ -136,24 +143,26 @@ final class ErrorFitter {
                 .toList());
     double[] skewShares = new double[ErrorModel.HIDDEN_SKEW_COUNT];
     Arrays.fill(skewShares, INITIAL_HIDDEN_SKEW_SHARE);
-    List<Gateway> typical = new ErrorFitter(groups, TYPICAL_CLOCKS).fitGateways(skewShares, true);
+    List<Gateway> typical =
+        new ErrorFitter(groups, referenceIds, TYPICAL_CLOCKS).fitGateways(skewShares, true);
     // A fit that presumes good clocks would take a small market's wide clocks for hidden skews.
     List<Gateway> conservativeFits =
-        new ErrorFitter(groups, GOOD_CLOCKS).fitGateways(skewShares, false);
+        new ErrorFitter(groups, referenceIds, GOOD_CLOCKS).fitGateways(skewShares, false);
     Map<Integer, MarketFit.Estimate> estimates = new HashMap<>();
     for (int index = 0; index < conservativeFits.size(); index++) {
       double errorNs = conservativeFits.get(index).model.findQuantileNs(0.5);
+      ZoneBias.Estimate bias = conservativeFits.get(index).bias;
       Gateway gateway = typical.get(index);
       // One standard deviation on each side of a normal distribution's median.
       double lowNs = gateway.model.findQuantileNs(0.16) - errorNs;
       double highNs = gateway.model.findQuantileNs(0.84) - errorNs;
-      int deviationNs = (int) Math.sqrt((lowNs * lowNs + highNs * highNs) / 2);
+      int deviationNs = (int) Math.sqrt((lowNs * lowNs + highNs * highNs) / 2 + bias.variance());
       long baselineId = gateway.summary.path().baselineId();
       estimates.put(
           gateway.summary.gatewayId(),
           new MarketFit.Estimate(
               baselineId,
-              Math.round(errorNs),
+              Math.round(errorNs + bias.valueNs()),
               deviationNs,
               (int) gateway.model.computeOutlierDeviationNs(errorNs)));
     }
@@ -164,6 +173,9 @@ final class ErrorFitter {
   private List<Gateway> fitGateways(double[] skewShares, boolean isSkewFitted) {
     double[] priorShares = prior.classShares.stream().mapToDouble(share -> share).toArray();
     startFromMedians();
+    if (updateBiases()) {
+      startFromMedians();
+    }
     double[] shares = priorShares;
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       for (Gateway each : gateways) {
@@ -178,6 +190,10 @@ final class ErrorFitter {
       }
       shares = computeClassShares(priorShares);
       updateCentres();
+      if (iteration == ITERATION_COUNT / 3) {
+        // The centres are now more precise than the medians.
+        updateBiases();
+      }
       groups.forEach(this::updateSkew);
     }
     return gateways;
@@ -199,6 +215,43 @@ final class ErrorFitter {
         group.forEach(each -> each.skew = skew);
       }
     }
+  }
+
+  /** Returns whether any path group's time source has a bias. Each firm counts once in a group. */
+  private boolean updateBiases() {
+    List<List<Gateway>> zones =
+        List.copyOf(gateways.stream().collect(groupingBy(each -> each.groupIndex)).values());
+    List<ZoneBias.Estimate> biases =
+        ZoneBias.estimateBiases(zones.stream().map(this::describeClocks).toList());
+    for (int index = 0; index < zones.size(); index++) {
+      for (Gateway each : zones.get(index)) {
+        each.bias = isReference(each) ? ZoneBias.Estimate.NONE : biases.get(index);
+      }
+    }
+    return biases.stream().anyMatch(bias -> bias.valueNs() != 0);
+  }
+
+  private List<ZoneBias.Clock> describeClocks(List<Gateway> zone) {
+    Set<Integer> firmIds = new HashSet<>();
+    List<ZoneBias.Clock> clocks = new ArrayList<>();
+    for (Gateway each : zone) {
+      PathEvidence path = each.summary.path();
+      if (!each.summary.status().isFlagged() && (firmIds.add(path.firmId()) || isReference(each))) {
+        double variance =
+            each.pathVariance + each.centre.variance + Numbers.square(path.baselineNoiseNs());
+        clocks.add(
+            new ZoneBias.Clock(
+                path.baselineNs() - each.centre.valueNs,
+                variance,
+                path.errorLimitNs(),
+                isReference(each)));
+      }
+    }
+    return clocks;
+  }
+
+  private boolean isReference(Gateway gateway) {
+    return referenceIds.contains(gateway.summary.gatewayId());
   }
 
   private double[] computeClassShares(double[] priorShares) {

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class MarketFit {
   /** The state before any fit. */
   public static final MarketFit NONE = new MarketFit(MarketOffset.INITIAL, 0, false, Map.of());
+
+  /**
+   * A reference gateway with a wider report is no better than the firms' clocks, and is ignored.
+   */
+  public static final int MAX_REFERENCE_BOUND_NS = 50_000;
 
   private static final byte VERSION = 4;
   private static final int HEADER_LENGTH = 26;
@@ -49,13 +55,20 @@ public final class MarketFit {
    * path.
    *
    * @param utcOffsetNs the median of the service hosts' wall clocks minus market time
+   * @param referenceIds the gateways that the operator has designated as time references
    */
-  public static MarketFit fitMarket(Collection<ClockSummary> summaries, long utcOffsetNs) {
+  public static MarketFit fitMarket(
+      Collection<ClockSummary> summaries, long utcOffsetNs, Set<Integer> referenceIds) {
     return new MarketFit(
         MarketOffset.electOffset(summaries, utcOffsetNs),
         utcOffsetNs,
         true,
-        ErrorFitter.estimateErrors(summaries));
+        ErrorFitter.estimateErrors(summaries, referenceIds));
+  }
+
+  /** Fits a market without reference gateways. */
+  public static MarketFit fitMarket(Collection<ClockSummary> summaries, long utcOffsetNs) {
+    return fitMarket(summaries, utcOffsetNs, Set.of());
   }
 
   public byte[] encode() {

@@ -71,7 +71,7 @@ final class Leadership {
     this.term = term;
     this.services = services;
     this.models = models;
-    fits = new MarketFitUpdater(services);
+    fits = new MarketFitUpdater(services, state);
     histories = new ClockHistories(state.copyClockHistories());
     models.setHistoryLookup(histories::getHistory);
     log = services.log();

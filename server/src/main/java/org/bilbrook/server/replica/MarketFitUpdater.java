@@ -5,6 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.MarketFit;
+import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.bilbrook.server.node.admin.RegistryCodec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,11 +24,13 @@ final class MarketFitUpdater {
   private record ReceivedSummary(ClockSummary summary, long timeNs) {}
 
   private final Sequencer.Services services;
+  private final ReplicatedState state;
   private final Int2ObjectHashMap<ReceivedSummary> summariesByGateway = new Int2ObjectHashMap<>();
   private @Nullable CompletableFuture<byte[]> computation;
   private long dueTimeNs;
 
-  MarketFitUpdater(Sequencer.Services services) {
+  MarketFitUpdater(Sequencer.Services services, ReplicatedState state) {
+    this.state = state;
     this.services = services;
   }
 
@@ -66,10 +70,17 @@ final class MarketFitUpdater {
     List<ClockSummary> summaries =
         summariesByGateway.values().stream().map(ReceivedSummary::summary).toList();
     long utcOffsetNs = services.marketClock().getUtcOffsetNs();
+    Document registry = state.getDocument();
     if (!summaries.isEmpty()) {
       computation =
           CompletableFuture.supplyAsync(
-              () -> MarketFit.fitMarket(summaries, utcOffsetNs).encode(), services.modelExecutor());
+              () ->
+                  MarketFit.fitMarket(
+                          summaries,
+                          utcOffsetNs,
+                          RegistryCodec.decodeRegistry(registry).findReferenceIds())
+                      .encode(),
+              services.modelExecutor());
     }
   }
 }

@@ -152,7 +152,8 @@ final class RandomWorkload {
         /* downlinkDelayNs= */ zero,
         /* delayJitterNs= */ zero,
         /* flowDelayNs= */ zero,
-        /* slewsMonotonicClock= */ true);
+        /* slewsMonotonicClock= */ true,
+        /* isReference= */ false);
   }
 
   /**

@@ -49,7 +49,9 @@ public final class ScenarioFirms {
             : Firm.NO_RATE_LIMIT;
     return new FirmSpec(
         getGatewayName(gatewayId),
-        Set.of(FirmRole.GATEWAY),
+        workload.getClockGroup(gatewayId).isReference()
+            ? Set.of(FirmRole.GATEWAY, FirmRole.REFERENCE)
+            : Set.of(FirmRole.GATEWAY),
         1,
         getZone(workload.getClockGroup(gatewayId)),
         FirmLimits.NONE.withMaxOrdersPerSecond(maxOrdersPerSecond));

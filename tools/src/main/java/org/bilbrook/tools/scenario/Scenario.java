@@ -142,6 +142,7 @@ public record Scenario(
    *
    * @param slewsMonotonicClock whether a gateway's monotonic clock follows the slewing of its stamp
    *     clock, as CLOCK_MONOTONIC does on Linux, instead of running free like CLOCK_MONOTONIC_RAW
+   * @param isReference whether the operator designates its gateways as time references
    */
   public record ClockGroup(
       String name,
@@ -158,7 +159,8 @@ public record Scenario(
       Range downlinkDelayNs,
       Range delayJitterNs,
       Range flowDelayNs,
-      boolean slewsMonotonicClock) {}
+      boolean slewsMonotonicClock,
+      boolean isReference) {}
 
   /**
    * One {@code [[clock_events]]} table.

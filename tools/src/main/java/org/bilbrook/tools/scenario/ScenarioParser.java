@@ -144,7 +144,8 @@ public final class ScenarioParser {
         readRange(table, "downlink_delay_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
         readRange(table, "delay_jitter_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
         readRange(table, "flow_delay_us", 0, 0, MAX_DELAY_US, MICROSECOND_NS),
-        table.getBoolean("slew_monotonic_clock", true));
+        table.getBoolean("slew_monotonic_clock", true),
+        table.getBoolean("reference", false));
   }
 
   private static Service readService(TomlTable table) {

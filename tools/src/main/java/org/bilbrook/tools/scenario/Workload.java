@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bilbrook.tools.scenario.Scenario.ClockEvent;
 import org.bilbrook.tools.scenario.Scenario.ClockGroup;
@@ -66,6 +68,14 @@ public final class Workload {
 
   public ClockGroup getClockGroup(int gatewayId) {
     return gatewayGroups.get(gatewayId);
+  }
+
+  /** Returns the gateways that are time references. */
+  public Set<Integer> findReferenceIds() {
+    return IntStream.range(0, gatewayGroups.size())
+        .filter(id -> getClockGroup(id).isReference())
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   /** Returns the participant's group; empty without {@code use_clock_groups}. */

@@ -23,6 +23,18 @@ public record ClockCase(String name, boolean limitsWinRatios, UnaryOperator<Mark
           createCase("ptp-uneven-40-no-report", it -> it.usePtp().spreadDelays(40).omitReports()),
           createCase("hidden-skew", it -> it.skewQuarterOfPaths(25)),
           createCase("zone-skew", it -> it.skewRemoteZone(40)),
+          createCase("zone-skew-reference", it -> it.skewRemoteZone(40).addReferences()),
+          createCase("zone-bias", it -> it.biasZones(30)),
+          createCase("zone-bias-no-report", it -> it.biasZones(30).omitReports()),
+          createCase("zone-bias-reference", it -> it.biasZones(30).addReferences()),
+          createCase(
+              "zone-bias-no-report-reference",
+              it -> it.biasZones(30).omitReports().addReferences()),
+          createCase("zone-bias-skew", it -> it.biasZones(30).skewRemoteZone(40)),
+          createCase(
+              "zone-bias-skew-reference",
+              it -> it.biasZones(30).skewRemoteZone(40).addReferences()),
+          createCase("zone-uneven-reference", it -> it.spreadDelays(40).addReferences()),
           createFairCase("drift", it -> it.rampTargets(500, 6)),
           createCase("drift-uneven-200", it -> it.rampTargets(500, 6).spreadDelays(200)),
           createCase("drift-own-queue", it -> it.rampTargets(500, 6).queueTargets(2000)),

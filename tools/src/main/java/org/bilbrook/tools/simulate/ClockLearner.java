@@ -2,6 +2,7 @@ package org.bilbrook.tools.simulate;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.LongArrayList;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.core.clock.ClockStatus;
@@ -12,6 +13,7 @@ import org.bilbrook.core.clock.Probe;
 import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.core.ordering.ModelBuilder;
 import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.tools.scenario.Workload;
 
 /** The service's learning under one set of settings: every estimator, the fit and the model. */
 final class ClockLearner {
@@ -19,6 +21,7 @@ final class ClockLearner {
 
   private final GatewayClockEstimator[] estimators;
   private final ClockStatus[] modelledStatuses;
+  private final Set<Integer> referenceIds;
   private final long[] floorsNs;
   private final ModelBuilder builder = new ModelBuilder();
   private final LongArrayList timesNs = new LongArrayList();
@@ -29,7 +32,9 @@ final class ClockLearner {
   private long nextBuildNs = Long.MIN_VALUE;
   private long maxBuildDurationNs;
 
-  ClockLearner(int gatewayCount, List<VirtualIngress> ingresses, ClockSettings settings) {
+  ClockLearner(Workload workload, List<VirtualIngress> ingresses, ClockSettings settings) {
+    int gatewayCount = workload.getScenario().load().gatewayCount();
+    referenceIds = workload.findReferenceIds();
     estimators = new GatewayClockEstimator[gatewayCount];
     this.ingresses = ingresses;
     workers = new WorkerClocks[ingresses.size()];
@@ -113,7 +118,7 @@ final class ClockLearner {
     long startNs = System.nanoTime();
     model = builder.buildModel(model, summaries).orElse(model);
     maxBuildDurationNs = Math.max(maxBuildDurationNs, System.nanoTime() - startNs);
-    MarketFit fit = MarketFit.fitMarket(summaries, 0);
+    MarketFit fit = MarketFit.fitMarket(summaries, 0, referenceIds);
     for (int index = 0; index < workers.length; index++) {
       workers[index].setFit(fit, ingresses.get(index).toMarketTimeNs(nowNs));
     }

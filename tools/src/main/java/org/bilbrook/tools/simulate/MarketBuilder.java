@@ -77,10 +77,12 @@ public final class MarketBuilder {
   private final List<ClockEvent> events = new ArrayList<>();
   private final List<ExtraDelay> extraDelays = new ArrayList<>();
   private boolean hasOnlyPtp;
-  private double boundMargin = 1.3;
+  private boolean hasReports = true;
   private double commonDelayUs;
   private double flowSpanUs;
   private double remoteSkewUs;
+  private final double[] biasesUs = new double[Zone.values().length];
+  private boolean hasReferences;
   private long logonIntervalNs;
   private long ingressJumpNs;
 
@@ -104,7 +106,7 @@ public final class MarketBuilder {
             WARM_UP_NS,
             DURATION_NS,
             load,
-            Arrays.stream(Zone.values()).map(this::createGroup).toList(),
+            createGroups(),
             events,
             new Scenario.Participants(1, false),
             List.of());
@@ -118,7 +120,7 @@ public final class MarketBuilder {
   }
 
   MarketBuilder omitReports() {
-    boundMargin = 0;
+    hasReports = false;
     return this;
   }
 
@@ -138,6 +140,20 @@ public final class MarketBuilder {
 
   MarketBuilder skewRemoteZone(double skewUs) {
     remoteSkewUs = drawScaled(random.nextBoolean() ? skewUs : -skewUs);
+    return this;
+  }
+
+  /** Biases the time sources of the two zones without PTP, each in either direction. */
+  MarketBuilder biasZones(double biasUs) {
+    for (Zone zone : List.of(Zone.CHRONY, Zone.REMOTE)) {
+      biasesUs[zone.ordinal()] = drawScaled(random.nextBoolean() ? biasUs : -biasUs);
+    }
+    return this;
+  }
+
+  /** Makes one gateway of each zone a time reference. */
+  MarketBuilder addReferences() {
+    hasReferences = true;
     return this;
   }
 
@@ -261,17 +277,33 @@ public final class MarketBuilder {
                         + noise.nextExponential()));
   }
 
-  private ClockGroup createGroup(Zone zone) {
-    Zone clocks = hasOnlyPtp ? Zone.PTP : zone;
+  private List<ClockGroup> createGroups() {
+    List<ClockGroup> groups = new ArrayList<>();
+    for (Zone zone : Zone.values()) {
+      groups.add(createGroup(zone, false));
+      if (hasReferences) {
+        groups.add(createGroup(zone, true));
+      }
+    }
+    return groups;
+  }
+
+  private ClockGroup createGroup(Zone zone, boolean isReference) {
+    Zone clocks = hasOnlyPtp || isReference ? Zone.PTP : zone;
+    double boundMargin = hasReports || isReference ? 1.3 : 0;
+    double referenceShare = hasReferences ? 1.0 / GATEWAY_COUNT : 0;
+    double biasUs = isReference ? 0 : biasesUs[zone.ordinal()];
+    // A reference has a third of a PTP clock's error, and a shared source most of a zone's.
+    double errorScale = isReference || biasUs != 0 ? 1.0 / 3 : 1;
     double delayUs = commonDelayUs > 0 ? commonDelayUs : zone.delayUs;
     double skewUs = zone == Zone.REMOTE ? remoteSkewUs : 0;
     return new ClockGroup(
         zone.name(),
-        zone.share,
-        toRangeNs(-clocks.offsetUs, clocks.offsetUs),
+        isReference ? referenceShare : zone.share - referenceShare,
+        toRangeNs(biasUs - errorScale * clocks.offsetUs, biasUs + errorScale * clocks.offsetUs),
         new Range(-clocks.driftPpm, clocks.driftPpm),
         toRangeNs(1e6 * clocks.resyncIntervalS, 1e6 * clocks.resyncIntervalS),
-        toRangeNs(clocks.wanderUs / 3, clocks.wanderUs),
+        toRangeNs(errorScale * clocks.wanderUs / 3, errorScale * clocks.wanderUs),
         toRangeNs(3e6, 3e6),
         JitterShape.GAUSSIAN,
         toRangeNs(clocks.jitterUs / 2, clocks.jitterUs),
@@ -280,7 +312,8 @@ public final class MarketBuilder {
         toRangeNs(delayUs - skewUs, delayUs - skewUs),
         toRangeNs(zone.delayJitterUs, zone.delayJitterUs),
         toRangeNs(0, flowSpanUs),
-        true);
+        true,
+        isReference);
   }
 
   private void addEvent(

@@ -59,7 +59,7 @@ public final class ScenarioSimulation {
         IntStream.range(0, gatewayCount)
             .mapToObj(id -> new VirtualGateway(market, workload, id, ingresses, faults))
             .toList();
-    learner = new ClockLearner(gatewayCount, ingresses, ClockSettings.DEFAULTS);
+    learner = new ClockLearner(workload, ingresses, ClockSettings.DEFAULTS);
     learners.add(learner);
     health = new GatewayHealth(gateways.stream().map(VirtualGateway::getClock).toList());
     ServiceRule service = new ServiceRule(learner, workload.createRandom("tie seeds", 0));
@@ -107,7 +107,7 @@ public final class ScenarioSimulation {
     ClockSettings defaults = ClockSettings.DEFAULTS;
     var strictSettings =
         new ClockSettings(defaults.maxClockDeviationNs(), defaults.maxWindowNs(), true);
-    var strictLearner = new ClockLearner(gateways.size(), ingresses, strictSettings);
+    var strictLearner = new ClockLearner(workload, ingresses, strictSettings);
     learners.add(strictLearner);
     addRule(
         "strict_reported_bounds",

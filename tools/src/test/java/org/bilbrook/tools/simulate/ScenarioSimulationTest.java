@@ -142,6 +142,19 @@ class ScenarioSimulationTest {
     assertTrue(report.computeGain(report.getRule(SERVICE_RULE)) > 0.6, report.toString());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "zone-bias-no-report-reference, 0.8",
+    "zone-bias-skew-reference, 0.8",
+    "zone-bias, 0.5"
+  })
+  void correctsBiasedTimeSourceOfZone(String caseName, double minGain) {
+    SweepResult result = SweepResult.simulateKind(ClockCase.findCases(caseName).getFirst(), 11, 2);
+
+    assertTrue(result.computeGain() >= minGain, result.toString());
+    assertEquals(0, result.outOfBoundCount());
+  }
+
   /** A reduced form of the {@code sweep} command. */
   @ParameterizedTest
   @CsvSource({

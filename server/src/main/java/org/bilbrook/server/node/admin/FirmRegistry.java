@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +126,15 @@ public final class FirmRegistry {
   /** Returns all firms, including revoked ones, each at the index of its id. */
   public List<Firm> getFirms() {
     return firms;
+  }
+
+  /** Returns the gateways of the active firms with the role {@link FirmRole#REFERENCE}. */
+  public Set<Integer> findReferenceIds() {
+    return getFirms().stream()
+        .filter(
+            firm -> firm.hasRole(FirmRole.REFERENCE) && !firm.isSuspended() && !firm.isRevoked())
+        .flatMap(firm -> firm.gatewayIds().stream())
+        .collect(Collectors.toSet());
   }
 
   public @Nullable Firm findFirm(String name) {

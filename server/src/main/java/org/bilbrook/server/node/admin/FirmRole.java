@@ -9,5 +9,7 @@ public enum FirmRole {
   /** Publishes results as its own gateways; excludes {@link #GATEWAY}. */
   PUBLISHER,
   /** Receives only the publishers' results; excludes {@link #PARTICIPANT}. */
-  RESULTS
+  RESULTS,
+  /** Its gateways' clocks are trusted to show their zone's bias; requires {@link #GATEWAY}. */
+  REFERENCE
 }

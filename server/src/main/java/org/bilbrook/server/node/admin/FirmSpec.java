@@ -36,6 +36,10 @@ public record FirmSpec(
       throw new IllegalArgumentException(
           "a firm needs a role, and cannot be both gateway and publisher, but got " + roles);
     }
+    if (roles.contains(FirmRole.REFERENCE) && !isGateway) {
+      throw new IllegalArgumentException(
+          "the role reference requires the role gateway, but got " + roles);
+    }
     int minCount = getDefaultGatewayCount(roles);
     int maxCount = minCount * Limits.MAX_GATEWAY_COUNT;
     if (gatewayCount < minCount || gatewayCount > maxCount) {

@@ -18,7 +18,12 @@ import org.bilbrook.protocol.sbe.registry.RegistryDocumentEncoder;
 public final class RegistryCodec {
   /** The role of each bit of the {@code roles} field. */
   private static final List<FirmRole> ROLE_BITS =
-      List.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT, FirmRole.PUBLISHER, FirmRole.RESULTS);
+      List.of(
+          FirmRole.GATEWAY,
+          FirmRole.PARTICIPANT,
+          FirmRole.PUBLISHER,
+          FirmRole.RESULTS,
+          FirmRole.REFERENCE);
 
   private RegistryCodec() {}
 
