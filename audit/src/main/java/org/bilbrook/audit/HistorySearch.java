@@ -14,7 +14,6 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OutcomeBlock;
-import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
 import org.jspecify.annotations.Nullable;
 
@@ -215,9 +214,8 @@ public final class HistorySearch implements AutoCloseable {
                   block.getGatewayId(),
                   gatewaySequence,
                   block.getRefusalReason(),
-                  firm != null && block.getRefusalReason() == RefusalReason.RATE_LIMITED
-                      ? registries.findRateLimit(firm.name(), entry.getProposalTimeNs())
-                      : Firm.NO_RATE_LIMIT));
+                  block.getMaxOrdersPerSecond(),
+                  block.getFirmGatewayCount()));
         }
       }
     }

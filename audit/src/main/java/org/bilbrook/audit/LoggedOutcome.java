@@ -42,8 +42,9 @@ public sealed interface LoggedOutcome {
   /**
    * A refused order, whose stamp and payload are not logged.
    *
-   * @param maxOrdersPerSecond the rate limit that it exceeded; {@link Firm#NO_RATE_LIMIT} for
-   *     another reason, or if the history no longer holds that limit
+   * @param maxOrdersPerSecond the firm's rate limit that the ingress applied; {@link
+   *     Firm#NO_RATE_LIMIT} for another reason, or if the log does not record it
+   * @param firmGatewayCount the number of gateways that shared that limit; 0 without one
    */
   record Refusal(
       long utcNs,
@@ -51,6 +52,7 @@ public sealed interface LoggedOutcome {
       int gatewayId,
       long gatewaySequence,
       RefusalReason reason,
-      long maxOrdersPerSecond)
+      long maxOrdersPerSecond,
+      int firmGatewayCount)
       implements LoggedOutcome {}
 }

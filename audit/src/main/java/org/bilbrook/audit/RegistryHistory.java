@@ -2,8 +2,6 @@ package org.bilbrook.audit;
 
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.storage.FileDisk;
@@ -23,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The firm registry in force at a position of a stored log. */
 final class RegistryHistory implements AutoCloseable {
-  /** For this long after a change, a logged refusal may be due to the previous limit. */
-  private static final long MAX_PROPAGATION_DELAY_NS = 1_000_000_000;
-
-  /** A registry, with the proposal time of the earliest entry in which it has been read. */
-  private record LoggedRegistry(FirmRegistry registry, long timeNs) {}
-
   private final Path directory;
   private final LogReader reader;
   private final EntryView entry = new EntryView();
@@ -39,11 +31,6 @@ final class RegistryHistory implements AutoCloseable {
    */
   private FirmRegistry registry = FirmRegistry.NOT_LOADED;
 
-  /** The latest registries from {@link #firstSearchedIndex} to the current entry, by version. */
-  private final NavigableMap<Long, LoggedRegistry> precedingRegistries = new TreeMap<>();
-
-  private long firstSearchedIndex;
-  private long firstSearchedTimeNs;
   private long currentIndex = Long.MIN_VALUE;
 
   /** Takes ownership of {@code reader}. */
@@ -61,38 +48,11 @@ final class RegistryHistory implements AutoCloseable {
   }
 
   /**
-   * Returns the lowest limit that an ingress may have applied to a refusal in the current entry, or
-   * {@link Firm#NO_RATE_LIMIT} if it is unknown. A rate above any of them is above that one.
-   */
-  long findRateLimit(String firmName, long proposalTimeNs) {
-    long startTimeNs = proposalTimeNs - MAX_PROPAGATION_DELAY_NS;
-    while (firstSearchedIndex > reader.getFirstIndex()
-        && (precedingRegistries.isEmpty() || firstSearchedTimeNs > startTimeNs)) {
-      long lastIndex = firstSearchedIndex - 1;
-      firstSearchedIndex -= LogFiles.SEGMENT_LENGTH;
-      applyEntries(firstSearchedIndex, lastIndex, lastIndex);
-    }
-    long minLimit = Firm.NO_RATE_LIMIT;
-    for (LoggedRegistry logged : precedingRegistries.descendingMap().values()) {
-      Firm firm = logged.registry().findFirm(firmName);
-      long limit = firm == null ? Firm.NO_RATE_LIMIT : firm.limits().maxOrdersPerSecond();
-      if (limit != Firm.NO_RATE_LIMIT && (minLimit == Firm.NO_RATE_LIMIT || limit < minLimit)) {
-        minLimit = limit;
-      }
-      if (logged.timeNs() <= startTimeNs) {
-        return minLimit;
-      }
-    }
-    // The previous registry may be in an unread segment, as release 0.1.0 did not repeat it.
-    return firstSearchedIndex > reader.getFirstIndex() ? Firm.NO_RATE_LIMIT : minLimit;
-  }
-
-  /**
    * Moves to {@code next}, which is at {@code index} and directly follows {@code previousIndex}.
    */
   void followEntry(long previousIndex, long index, EntryView next) {
     if (previousIndex == currentIndex) {
-      applyEntry(next, true);
+      applyEntry(next);
       currentIndex = index;
     } else {
       moveTo(index);
@@ -102,11 +62,8 @@ final class RegistryHistory implements AutoCloseable {
   /** Reads the segment of {@code index}, near whose start the leader has repeated the registry. */
   void moveTo(long index) {
     registry = FirmRegistry.NOT_LOADED;
-    precedingRegistries.clear();
     Arrays.fill(ownersByGateway, null);
     long segmentStart = index - index % LogFiles.SEGMENT_LENGTH;
-    firstSearchedIndex = segmentStart;
-    firstSearchedTimeNs = Long.MAX_VALUE;
     applyEntries(segmentStart, index, segmentStart + LogCursor.MAX_CONTEXT_DISTANCE);
     // Release 0.1.0 logged the registry only when it changed.
     if (!registry.isLoaded()) {
@@ -132,8 +89,7 @@ final class RegistryHistory implements AutoCloseable {
         LogCursor.readEntry(reader, index, entry)
             && reader.getEntryIndex() <= (registry.isLoaded() ? lastIndex : maxIndex);
         index = reader.getEntryIndex() + 1) {
-      firstSearchedTimeNs = Math.min(firstSearchedTimeNs, entry.getProposalTimeNs());
-      applyEntry(entry, reader.getEntryIndex() <= lastIndex);
+      applyEntry(entry);
     }
   }
 
@@ -145,14 +101,11 @@ final class RegistryHistory implements AutoCloseable {
     }
   }
 
-  private void applyEntry(EntryView source, boolean isPreceding) {
-    source.visitControlRecords(
-        (buffer, offset, length) ->
-            applyControlRecord(buffer, offset, length, isPreceding, source.getProposalTimeNs()));
+  private void applyEntry(EntryView source) {
+    source.visitControlRecords(this::applyControlRecord);
   }
 
-  private void applyControlRecord(
-      DirectBuffer buffer, int offset, int length, boolean isPreceding, long timeNs) {
+  private void applyControlRecord(DirectBuffer buffer, int offset, int length) {
     if (MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length)
         == ConfigurationRecordDecoder.TEMPLATE_ID) {
       var decoder =
@@ -160,24 +113,8 @@ final class RegistryHistory implements AutoCloseable {
               .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
       byte[] content = new byte[decoder.documentLength()];
       decoder.getDocument(content, 0, content.length);
-      var document = new Document(decoder.version(), content);
-      applyDocument(document);
-      if (isPreceding) {
-        addPrecedingRegistry(document, timeNs);
-      }
+      applyDocument(new Document(decoder.version(), content));
     }
-  }
-
-  private void addPrecedingRegistry(Document document, long timeNs) {
-    LoggedRegistry known = precedingRegistries.get(document.version());
-    if (known == null || timeNs < known.timeNs()) {
-      precedingRegistries.put(
-          document.version(), new LoggedRegistry(RegistryCodec.decodeRegistry(document), timeNs));
-    }
-    precedingRegistries.descendingMap().values().stream()
-        .filter(logged -> logged.timeNs() <= timeNs - MAX_PROPAGATION_DELAY_NS)
-        .findFirst()
-        .ifPresent(logged -> precedingRegistries.headMap(logged.registry().getVersion()).clear());
   }
 
   private void applyDocument(Document document) {

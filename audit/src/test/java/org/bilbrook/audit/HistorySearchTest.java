@@ -52,6 +52,7 @@ class HistorySearchTest {
   private long utcVariationNs;
   private boolean hasVariation = true;
   private long registryVersion;
+  private long appliedRateLimit = Firm.NO_RATE_LIMIT;
 
   @BeforeEach
   void createLog() {
@@ -99,28 +100,29 @@ class HistorySearchTest {
     }
   }
 
-  @Test
-  void refusalHasRateLimitOfItsTime() {
-    appendEntry(40);
-    appendEntriesUntil(350);
-    appendEntry(5000);
-    appendEntriesUntil(355);
+  @ParameterizedTest
+  @CsvSource({"40,5000", "5000,40"})
+  void refusalHasAppliedRateLimitLongAfterChange(long previousLimit, long nextLimit) {
+    appliedRateLimit = previousLimit;
+    appendEntry(previousLimit);
+    appendEntry(nextLimit);
+    appendEntriesUntil(10);
+    appliedRateLimit = nextLimit;
+    appendEntriesUntil(11);
 
-    assertEquals(40, findRefusals(349).getFirst().maxOrdersPerSecond());
-    assertEquals(5000, findRefusals(351).getFirst().maxOrdersPerSecond());
+    for (long utcSecond = 0; utcSecond < 10; utcSecond++) {
+      assertEquals(previousLimit, findRefusals(utcSecond).getFirst().maxOrdersPerSecond());
+    }
+    assertEquals(nextLimit, findRefusals(10).getFirst().maxOrdersPerSecond());
   }
 
-  /** The second segment starts at second 255, and does not repeat the registry. */
-  @ParameterizedTest
-  @CsvSource({"40,5000,100,40", "5000,40,100,40", "40,5000,255,40", "40,5000,350,0"})
-  void refusalAtChangeOfRateLimitNeverHasHigherLimit(
-      long previousLimit, long nextLimit, long changeSecond, long expectedLimit) {
-    appendEntry(previousLimit);
-    appendEntriesUntil(changeSecond);
-    appendEntry(nextLimit);
-    appendEntriesUntil(355);
+  @Test
+  void refusalOfEarlierReleaseHasNoRateLimit() {
+    appendEntry(40);
+    appendEntry(5000);
+    appendEntriesUntil(10);
 
-    assertEquals(expectedLimit, findRefusals(changeSecond).getFirst().maxOrdersPerSecond());
+    assertEquals(Firm.NO_RATE_LIMIT, findRefusals(9).getFirst().maxOrdersPerSecond());
   }
 
   @Test
@@ -213,6 +215,8 @@ class HistorySearchTest {
     var entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
     OutcomeBlock.writeRefusals(
         entry, EntryView.HEADER_LENGTH, 0, second, 1, 0, RefusalReason.RATE_LIMITED);
+    OutcomeBlock.writeRateLimit(
+        entry, EntryView.HEADER_LENGTH, appliedRateLimit, Long.signum(appliedRateLimit));
     int controlOffset = EntryView.HEADER_LENGTH + OutcomeBlock.HEADER_LENGTH;
     int controlLength = ENTRY_LENGTH - controlOffset;
     int paddingOffset =

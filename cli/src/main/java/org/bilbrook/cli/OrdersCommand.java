@@ -156,15 +156,18 @@ final class OrdersCommand implements Callable<Integer> {
   }
 
   private static String explainRateLimit(LoggedOutcome.Refusal refusal) {
-    Firm firm = refusal.firm();
-    int gatewayCount = firm == null ? 1 : firm.gatewayIds().size();
+    if (refusal.maxOrdersPerSecond() == Firm.NO_RATE_LIMIT) {
+      // A firm's gateway count never falls, so a count of 1 also held at the refusal.
+      Firm firm = refusal.firm();
+      return firm != null && firm.gatewayIds().size() == 1
+          ? "The firm exceeded its rate limit."
+          : "The gateway exceeded its share of the firm's rate limit.";
+    }
     String prefix =
-        gatewayCount == 1
+        refusal.firmGatewayCount() == 1
             ? "The firm exceeded its "
-            : "The gateway exceeded its 1/" + gatewayCount + " share of the firm's ";
-    return refusal.maxOrdersPerSecond() == Firm.NO_RATE_LIMIT
-        ? prefix + "rate limit."
-        : prefix + "limit of " + refusal.maxOrdersPerSecond() + " orders a second.";
+            : "The gateway exceeded its 1/" + refusal.firmGatewayCount() + " share of the firm's ";
+    return prefix + "limit of " + refusal.maxOrdersPerSecond() + " orders a second.";
   }
 
   private void flushOutput() {

@@ -21,7 +21,7 @@ class RefusalExplanationTest {
           1 | 1000 | The firm exceeded its limit of 1000 orders a second.
           1 | 0 | The firm exceeded its rate limit.
           4 | 1000 | The gateway exceeded its 1/4 share of the firm's limit of 1000 orders a second.
-          4 | 0 | The gateway exceeded its 1/4 share of the firm's rate limit.
+          4 | 0 | The gateway exceeded its share of the firm's rate limit.
           """)
   void namesGatewayShareOfRateLimit(int gatewayCount, long rateLimit, String expected) {
     var firm =
@@ -35,6 +35,13 @@ class RefusalExplanationTest {
     assertEquals(
         expected,
         OrdersCommand.explainRefusal(
-            new LoggedOutcome.Refusal(0, firm, 0, 1, RefusalReason.RATE_LIMITED, rateLimit)));
+            new LoggedOutcome.Refusal(
+                0,
+                firm,
+                0,
+                1,
+                RefusalReason.RATE_LIMITED,
+                rateLimit,
+                rateLimit == 0 ? 0 : gatewayCount)));
   }
 }

@@ -82,6 +82,15 @@ public final class FragmentWriter {
     finishRun(RunKind.REFUSALS, reason.getCode(), count, 0);
   }
 
+  /**
+   * Completes the started run with {@code count} refusals under a firm's rate limit. The run header
+   * carries {@code maxOrdersPerSecond} as baseStampNs, and {@code firmGatewayCount} as boundNs.
+   */
+  public void addRateLimitRefusals(int count, long maxOrdersPerSecond, int firmGatewayCount) {
+    addRefusals(count, RefusalReason.RATE_LIMITED);
+    run.baseStampNs(maxOrdersPerSecond).boundNs(firmGatewayCount);
+  }
+
   /** Completes the started run as the end of its session's handover. */
   public void addHandoverEnd() {
     finishRun(RunKind.HANDOVER_END, 0, 0, 0);

@@ -17,10 +17,15 @@ import org.agrona.concurrent.UnsafeBuffer;
  *  4 i32 count
  *  8 i64 firstGatewaySequence
  * 16 i64 confirmedGatewaySequence: the gateway has confirmed the outcomes up to and including it
- * 24 i64 baseSequence: the batch's first sequence number; 0 for refusals
- * 32 i32 declaredBoundNs; 0 for refusals
+ * 24 i64 baseSequence: the batch's first sequence number; for refusals maxOrdersPerSecond
+ * 32 i32 declaredBoundNs; for refusals firmGatewayCount
  * 36 u16[count] sequence number minus baseSequence; acknowledgements only
  * </pre>
+ *
+ * <p>maxOrdersPerSecond is the firm's rate limit that the ingress applied, divided among
+ * firmGatewayCount gateways. Both are 0 for a reason other than {@link RefusalReason#RATE_LIMITED},
+ * in blocks logged before 0.4.0, and if an overloaded leader merged refusals under different
+ * limits.
  */
 public final class OutcomeBlock {
   public static final int HEADER_LENGTH = 36;
@@ -31,6 +36,8 @@ public final class OutcomeBlock {
   private static final int CONFIRMED_OFFSET = 16;
   private static final int BASE_SEQUENCE_OFFSET = 24;
   private static final int BOUND_OFFSET = 32;
+  private static final int RATE_LIMIT_OFFSET = BASE_SEQUENCE_OFFSET;
+  private static final int FIRM_GATEWAY_COUNT_OFFSET = BOUND_OFFSET;
 
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
@@ -49,6 +56,13 @@ public final class OutcomeBlock {
     buffer.putLong(offset + BASE_SEQUENCE_OFFSET, 0);
     buffer.putInt(offset + BOUND_OFFSET, 0);
     return HEADER_LENGTH;
+  }
+
+  /** Sets the applied rate limit in the block of refusals at {@code offset}. */
+  public static void writeRateLimit(
+      MutableDirectBuffer buffer, int offset, long maxOrdersPerSecond, int firmGatewayCount) {
+    buffer.putLong(offset + RATE_LIMIT_OFFSET, maxOrdersPerSecond, LITTLE_ENDIAN);
+    buffer.putInt(offset + FIRM_GATEWAY_COUNT_OFFSET, firmGatewayCount, LITTLE_ENDIAN);
   }
 
   /**
@@ -134,6 +148,16 @@ public final class OutcomeBlock {
   /** Returns the reason; valid only if {@link #isRefusal}. */
   public RefusalReason getRefusalReason() {
     return RefusalReason.fromCode(buffer.getShort(offset + REASON_OFFSET, LITTLE_ENDIAN));
+  }
+
+  /** Valid only if {@link #isRefusal}. */
+  public long getMaxOrdersPerSecond() {
+    return buffer.getLong(offset + RATE_LIMIT_OFFSET, LITTLE_ENDIAN);
+  }
+
+  /** Valid only if {@link #isRefusal}. */
+  public int getFirmGatewayCount() {
+    return buffer.getInt(offset + FIRM_GATEWAY_COUNT_OFFSET, LITTLE_ENDIAN);
   }
 
   public int getCount() {

@@ -34,7 +34,8 @@ final class GatewayLimits {
   final TokenBucket refusalLogLines;
   final TokenBucket statusReports;
   private final TokenBucket orders;
-  private boolean hasOrderLimit;
+  private long maxOrdersPerSecond = Firm.NO_RATE_LIMIT;
+  private int firmGatewayCount;
   private long ordersPerReportInterval;
   private long reportDueTimeNs;
 
@@ -57,10 +58,10 @@ final class GatewayLimits {
    * keep the firm's total within the limit wherever its gateways connect.
    */
   void applyFirmLimit(Firm firm) {
-    hasOrderLimit = firm.limits().maxOrdersPerSecond() != Firm.NO_RATE_LIMIT;
-    if (hasOrderLimit) {
-      double ordersPerSecond =
-          (double) firm.limits().maxOrdersPerSecond() / firm.gatewayIds().size();
+    maxOrdersPerSecond = firm.limits().maxOrdersPerSecond();
+    firmGatewayCount = firm.gatewayIds().size();
+    if (hasOrderLimit()) {
+      double ordersPerSecond = (double) maxOrdersPerSecond / firmGatewayCount;
       ordersPerReportInterval =
           (long) Math.ceil(ordersPerSecond * ALLOWANCE_REPORT_INTERVAL_NS / 1e9);
       orders.setRate(ordersPerSecond, Math.max(1, ordersPerSecond * ORDER_BURST_SECONDS));
@@ -81,7 +82,7 @@ final class GatewayLimits {
    * @param remainingCount its burst {@code ageNs} ago, less the orders since then
    */
   void limitBurst(long remainingCount, long ageNs) {
-    if (hasOrderLimit) {
+    if (hasOrderLimit()) {
       // Further orders since the report took no token: they were refused, or had no limit.
       orders.limitTokens(Math.max(remainingCount, -ordersPerReportInterval), Math.max(0, ageNs));
     }
@@ -91,7 +92,7 @@ final class GatewayLimits {
    * Returns whether the remaining burst is due to be reported, and then schedules the next report.
    */
   boolean tryStartReport(long nowNs) {
-    if (!hasOrderLimit || nowNs - reportDueTimeNs < 0) {
+    if (!hasOrderLimit() || nowNs - reportDueTimeNs < 0) {
       return false;
     }
     reportDueTimeNs = nowNs + ALLOWANCE_REPORT_INTERVAL_NS;
@@ -113,7 +114,7 @@ final class GatewayLimits {
    */
   int admitOrders(int orderCount, int expiredCount, long nowNs) {
     int admittedCount =
-        hasOrderLimit
+        hasOrderLimit()
             ? (int) orders.takeTokens(orderCount - expiredCount, nowNs)
             : orderCount - expiredCount;
     if (admittedCount < orderCount) {
@@ -121,5 +122,17 @@ final class GatewayLimits {
       reportDueTimeNs = nowNs;
     }
     return expiredCount + admittedCount;
+  }
+
+  long getMaxOrdersPerSecond() {
+    return maxOrdersPerSecond;
+  }
+
+  int getFirmGatewayCount() {
+    return firmGatewayCount;
+  }
+
+  private boolean hasOrderLimit() {
+    return maxOrdersPerSecond != Firm.NO_RATE_LIMIT;
   }
 }

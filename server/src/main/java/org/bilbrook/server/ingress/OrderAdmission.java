@@ -356,7 +356,13 @@ final class OrderAdmission {
 
   private void refuseOrders(GatewaySession session, int count, RefusalReason reason) {
     if (count > 0) {
-      startRun(session, count).addRefusals(count, reason);
+      FragmentWriter writer = startRun(session, count);
+      if (reason == RefusalReason.RATE_LIMITED) {
+        writer.addRateLimitRefusals(
+            count, session.limits.getMaxOrdersPerSecond(), session.limits.getFirmGatewayCount());
+      } else {
+        writer.addRefusals(count, reason);
+      }
       monitor.recordRefused(session, count, reason, nowNs);
     }
   }

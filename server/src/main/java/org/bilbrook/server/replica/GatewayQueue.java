@@ -124,17 +124,31 @@ final class GatewayQueue {
   /**
    * Adds refusals to the last run if that holds refusals too, and returns whether it did.
    *
-   * @param isOverloaded merges refusals even if their reasons differ, as {@code OVERLOADED}
+   * @param isOverloaded merges refusals even if their reasons differ, as {@code OVERLOADED}, or if
+   *     their rate limits differ, without a limit
    */
-  boolean tryExtendRefusals(int count, RefusalReason reason, boolean isOverloaded) {
+  boolean tryExtendRefusals(
+      int count,
+      RefusalReason reason,
+      long maxOrdersPerSecond,
+      int firmGatewayCount,
+      boolean isOverloaded) {
     Run last = lastRun;
     if (last == null
         || last.refusalReason == null
-        || last.undecidedCount > Integer.MAX_VALUE - count
-        || (last.refusalReason != reason && !isOverloaded)) {
+        || last.undecidedCount > Integer.MAX_VALUE - count) {
       return false;
     }
-    last.refusalReason = last.refusalReason == reason ? reason : RefusalReason.OVERLOADED;
+    if (last.refusalReason != reason
+        || last.maxOrdersPerSecond != maxOrdersPerSecond
+        || last.firmGatewayCount != firmGatewayCount) {
+      if (!isOverloaded) {
+        return false;
+      }
+      last.refusalReason = last.refusalReason == reason ? reason : RefusalReason.OVERLOADED;
+      last.maxOrdersPerSecond = 0;
+      last.firmGatewayCount = 0;
+    }
     last.undecidedCount += count;
     nextInputSequence += count;
     return true;
@@ -215,7 +229,7 @@ final class GatewayQueue {
         limit +=
             writeAcknowledgements(buffer, limit, baseSequence, batchIndexes, acknowledgedCount);
         acknowledgedCount = 0;
-        limit +=
+        int blockLength =
             OutcomeBlock.writeRefusals(
                 buffer,
                 limit,
@@ -224,6 +238,8 @@ final class GatewayQueue {
                 run.undecidedCount,
                 confirmedSequence,
                 reason);
+        OutcomeBlock.writeRateLimit(buffer, limit, run.maxOrdersPerSecond, run.firmGatewayCount);
+        limit += blockLength;
         nextOutcomeSequence += run.undecidedCount;
         run.undecidedCount = 0;
       }

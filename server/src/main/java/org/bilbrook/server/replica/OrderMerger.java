@@ -240,10 +240,20 @@ final class OrderMerger {
     if (reason == null) {
       run = addAccepted(header, recordsOffset, (int) knownCount);
     } else {
-      if (queue.tryExtendRefusals(newCount, reason, runs.getCount() > MAX_DISTINCT_RUN_COUNT)) {
+      // See FragmentWriter.addRateLimitRefusals.
+      long maxOrdersPerSecond = reason == RefusalReason.RATE_LIMITED ? header.baseStampNs() : 0;
+      int firmGatewayCount = reason == RefusalReason.RATE_LIMITED ? header.boundNs() : 0;
+      if (queue.tryExtendRefusals(
+          newCount,
+          reason,
+          maxOrdersPerSecond,
+          firmGatewayCount,
+          runs.getCount() > MAX_DISTINCT_RUN_COUNT)) {
         return true;
       }
       run = runs.addRun(queue.getGatewayId(), reason, newCount);
+      run.maxOrdersPerSecond = maxOrdersPerSecond;
+      run.firmGatewayCount = firmGatewayCount;
       listQueue(queue);
     }
     run.progress = progress;

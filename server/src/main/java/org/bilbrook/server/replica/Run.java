@@ -10,6 +10,10 @@ final class Run {
   /** Null if the orders are accepted. */
   @Nullable RefusalReason refusalReason;
 
+  // The rate limit of refused orders, as in an OutcomeBlock.
+  long maxOrdersPerSecond;
+  int firmGatewayCount;
+
   /** The number of orders that have no outcome block yet. */
   int undecidedCount;
 

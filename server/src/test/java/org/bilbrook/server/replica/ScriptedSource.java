@@ -42,7 +42,10 @@ final class ScriptedSource implements ConnectionHandler {
   /** An acknowledgement, or a refusal with {@code sequence} 0. */
   record Outcome(long sequence, int declaredBoundNs, RefusalReason refusalReason) {}
 
+  record RateLimit(long maxOrdersPerSecond, int firmGatewayCount) {}
+
   final Map<OrderId, Outcome> outcomes = new HashMap<>();
+  final Map<OrderId, RateLimit> rateLimitsByRefusal = new HashMap<>();
   final Map<Long, Long> nextSequencesBySession = new HashMap<>();
   final Map<Long, CloseReason> closeReasonsBySession = new HashMap<>();
   final TreeMap<Long, byte[]> retainedFragments = new TreeMap<>();
@@ -177,6 +180,12 @@ final class ScriptedSource implements ConnectionHandler {
     return id;
   }
 
+  OrderId addRateLimitRefusal(int gatewayId, RateLimit limit) {
+    OrderId id = startRun(gatewayId, 1);
+    fragment.addRateLimitRefusals(1, limit.maxOrdersPerSecond(), limit.firmGatewayCount());
+    return id;
+  }
+
   void skipSequence(int gatewayId) {
     nextSequences.merge(gatewayId, 1L, Long::sum);
   }
@@ -233,6 +242,10 @@ final class ScriptedSource implements ConnectionHandler {
                 : new Outcome(block.getSequence(i), block.getDeclaredBoundNs(), null);
         var id = new OrderId(block.getGatewayId(), block.getFirstGatewaySequence() + i);
         assertEquals(outcome, outcomes.computeIfAbsent(id, _ -> outcome), "outcome of " + id);
+        if (block.isRefusal()) {
+          rateLimitsByRefusal.put(
+              id, new RateLimit(block.getMaxOrdersPerSecond(), block.getFirmGatewayCount()));
+        }
       }
     }
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,7 @@ import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.replica.ScriptedSource.OrderId;
+import org.bilbrook.server.replica.ScriptedSource.RateLimit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +89,20 @@ class SequencerTest {
     fixture.isReleasing = true;
     fixture.runMilliseconds(1);
     assertEquals(1, first.outcomes.get(order).sequence());
+  }
+
+  @Test
+  void consecutiveRefusalsKeepTheirRateLimits() {
+    Map<OrderId, RateLimit> expectedLimits = new HashMap<>();
+    for (RateLimit limit :
+        List.of(new RateLimit(100, 1), new RateLimit(5000, 1), new RateLimit(5000, 4))) {
+      expectedLimits.put(first.addRateLimitRefusal(0, limit), limit);
+      expectedLimits.put(first.addRateLimitRefusal(0, limit), limit);
+    }
+
+    fixture.closeAllSlots();
+
+    assertEquals(expectedLimits, first.rateLimitsByRefusal);
   }
 
   @Test
