@@ -1,13 +1,21 @@
-# A node with an exhausted heap does not exit while its standard output is blocked (open)
+# A node with an exhausted heap did not exit while its standard output was blocked
 
-Found by an independent model tester of the operator's tools. 0.2.0 has it too.
+Found by an independent model tester of the operator's tools.
 
 **Symptom.** With standard output on a full pipe, the node was still running 20 s after its heap was exhausted. With only standard error blocked, it exited.
-The systemd unit sends both to the journal, and its watchdog is set to 30 s.
 
 **Cause.** The JVM prints to standard output before it runs `OnOutOfMemoryError` or exits.
 
-**Failed attempt.** With `-XX:-DisplayVMOutput` the node exits. But that option also hides the JVM's errors at the start: with a wrong heap size, it exited with 1 and
-printed nothing. That is the likelier fault, so the option was not kept. [Handling the error in Java](bug-no-log-line-for-exhausted-heap.md) is unsafe.
+**Fix.** As a node starts, `JvmOutput` replaces descriptor 1 with a non-blocking pipe of 1 MiB, which a thread copies to the log's queue. No write of the JVM can
+block there any more, a thread dump's included. The JVM's errors at its start precede this, and stay visible.
 
-**Test.** `OutOfMemoryExitTest.exitsWhileStandardOutputIsBlocked`, expected to fail
+| Other option | Verdict |
+|---|---|
+| `-XX:-DisplayVMOutput` | Tried. The node exits, but with a wrong heap size the JVM exited with 1 and printed nothing |
+| [Handling the error in Java](bug-no-log-line-for-exhausted-heap.md) | Unsafe |
+| `O_NONBLOCK` on the inherited descriptor | Not tried. The parent and standard error share that flag |
+| `/dev/null` as descriptor 1 | Not tried. It loses thread dumps |
+
+**Cost.** One blocked thread and three descriptors. It applies only on Linux.
+
+**Test.** `OutOfMemoryExitTest.exitsWhileStandardOutputIsBlocked`.

@@ -3,12 +3,17 @@ package org.bilbrook.local;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
-import org.bilbrook.transport.ExpectedFailure;
+import org.bilbrook.local.node.JvmOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,7 +34,6 @@ class OutOfMemoryExitTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-exhausted-heap-with-blocked-output.md")
   void exitsWhileStandardOutputIsBlocked(@TempDir Path directory)
       throws IOException, InterruptedException {
     Process process =
@@ -57,6 +61,10 @@ class OutOfMemoryExitTest {
     public static void main(String[] arguments) throws IOException {
       Thread.ofPlatform().daemon().start(() -> System.out.writeBytes(new byte[1 << 21]));
       System.in.transferTo(OutputStream.nullOutputStream());
+      // Nothing reads the target either, so the replacement pipe fills too.
+      JvmOutput.redirectOutput(new PipedOutputStream(new PipedInputStream()));
+      new PrintStream(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8)
+          .writeBytes(new byte[1 << 21]);
       AllocatingMain.main(arguments);
     }
   }

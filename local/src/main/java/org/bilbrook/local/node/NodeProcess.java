@@ -46,6 +46,7 @@ public final class NodeProcess {
         (thread, cause) -> haltProcess(node, thread.getName(), cause));
     PrintStream standardError = System.err;
     System.setErr(new PrintStream(LOG_STREAM, true, standardError.charset()));
+    JvmOutput.redirectOutput(System.err);
     try {
       logReadiness(startNode(cluster, node, isCreatingCluster, host));
     } finally {
