@@ -3,6 +3,8 @@ package org.bilbrook.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.bilbrook.log.LogStatus;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.NodeConfig;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The status of all nodes, summarized. Its JSON form is the output of {@code status --json}.
  *
  * @param ready whether a replica leads and every node is ready
- * @param leader name of the leading replica with the highest term
+ * @param leader name of the leading replica with the current epoch and the highest term
  * @param committedSequence sequence number of the last committed order or result, on the leader
  * @param keptSequence last sequence number that the latest restore or forced recovery kept
  * @param halted whether orders are refused as {@code HALTED}
@@ -60,8 +63,11 @@ record ClusterStatus(
       String cluster, Map<NodeConfig, AdminClient.Reply> replies) {
     var leader =
         replies.entrySet().stream()
-            .filter(entry -> getHealth(entry.getValue()).isLeader())
-            .max(Comparator.comparingLong(entry -> getLog(entry.getValue()).path("term").asLong()));
+            .filter(entry -> claimsLeadership(getLog(entry.getValue())))
+            .max(
+                Comparator.comparing(
+                    entry -> getLog(entry.getValue()), createLogOrder(replies.values())));
+    NodeConfig leaderNode = leader.map(Map.Entry::getKey).orElse(null);
     JsonNode leaderLog =
         leader.map(entry -> getLog(entry.getValue())).orElse(MissingNode.getInstance());
     Optional<JsonNode> sequencer =
@@ -88,14 +94,15 @@ record ClusterStatus(
                   node.name(),
                   node.role().toString(),
                   node.zone(),
-                  getState(node, health, getLog(reply)),
+                  getState(node, health, getLog(reply), node.equals(leaderNode)),
                   health.unmetConditions(),
                   getReplicaLagBytes(node, leaderLog),
                   details));
         });
     return new ClusterStatus(
         cluster,
-        leader.isPresent() && nodes.stream().allMatch(node -> node.unmetConditions().isEmpty()),
+        leader.filter(entry -> getHealth(entry.getValue()).isLeader()).isPresent()
+            && nodes.stream().allMatch(node -> node.unmetConditions().isEmpty()),
         leader.map(entry -> entry.getKey().name()).orElse(null),
         sequencer.map(status -> status.path("committed_sequence").asLong()).orElse(null),
         sequencer
@@ -156,7 +163,7 @@ record ClusterStatus(
     text.append("Late participants: ");
     text.append(lateParticipants.isEmpty() ? "none" : String.join(", ", lateParticipants));
     for (Node node : nodes) {
-      if (node.details().path("sequencer").path("leader").asBoolean()) {
+      if (node.name().equals(leader)) {
         JsonNode release = node.details().path("release");
         release
             .path("bottlenecks")
@@ -235,9 +242,28 @@ record ClusterStatus(
     return workers.valueStream().mapToLong(worker -> worker.path(field).asLong()).sum();
   }
 
-  private static String getState(NodeConfig node, NodeHealth health, JsonNode log) {
+  /** Uses the consensus role, because the sequencer learns of a change of leader later. */
+  private static boolean claimsLeadership(JsonNode log) {
+    return log.path("role").asText().equals(LogStatus.Role.LEADER.name());
+  }
+
+  /**
+   * Orders logs by epoch, then by term. Epochs are random, and their terms are not comparable, but
+   * a new epoch needs a majority, so the one with more replicas is the later.
+   */
+  private static Comparator<JsonNode> createLogOrder(Collection<AdminClient.Reply> replies) {
+    List<JsonNode> epochs = replies.stream().map(reply -> getLog(reply).path("epoch")).toList();
+    return Comparator.comparingInt(
+            (JsonNode log) -> Collections.frequency(epochs, log.path("epoch")))
+        .thenComparingLong(log -> log.path("term").asLong());
+  }
+
+  private static String getState(
+      NodeConfig node, NodeHealth health, JsonNode log, boolean isLeader) {
     if (!health.isReachable()) {
       return "unreachable";
+    } else if (claimsLeadership(log) && !isLeader) {
+      return "deposed";
     } else if (node.role() == NodeRole.REPLICA) {
       return log.path("role").asText().toLowerCase(Locale.ROOT);
     }

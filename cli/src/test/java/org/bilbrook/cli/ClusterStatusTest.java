@@ -1,5 +1,6 @@
 package org.bilbrook.cli;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.bilbrook.log.LogStatus.Role;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.NodeHealth;
@@ -33,12 +35,34 @@ class ClusterStatusTest {
 
   @Test
   void namesHaltCauseOfLeaderWithHighestTerm() {
-    addReply("replica-1", true).putObject("log").put("term", 1);
+    addLog(addReply("replica-1", true), Role.LEADER, 1, 1);
     ObjectNode leader = addReply("replica-2", true);
-    leader.putObject("log").put("term", 2);
+    addLog(leader, Role.LEADER, 1, 2);
     leader.putObject("sequencer").put("halted", true).put("halt_cause", "OPERATOR");
 
     assertOutputContains("Trading is halted, because an operator");
+  }
+
+  @Test
+  void namesLeaderOfHighestTermBeforeItsSequencerLeads() {
+    addLog(addReply("replica-1", true), Role.LEADER, 1, 995_729);
+    addLog(addReply("replica-2", false), Role.LEADER, 1, 995_730);
+
+    assertOutputContains("is not ready. Leader: replica-2.");
+    assertEquals(
+        List.of("deposed", "leader"),
+        ClusterStatus.summarizeCluster("test", replies).nodes().stream()
+            .map(ClusterStatus.Node::state)
+            .toList());
+  }
+
+  @Test
+  void namesLeaderOfCurrentEpochDespiteLowerTerm() {
+    addLog(addReply("replica-1", true), Role.LEADER, 9, 900_000);
+    addLog(addReply("replica-2", true), Role.LEADER, 7, 2000);
+    addLog(addReply("replica-3", false), Role.FOLLOWER, 7, 2000);
+
+    assertOutputContains("Leader: replica-2.");
   }
 
   @Test
@@ -55,8 +79,15 @@ class ClusterStatusTest {
     ObjectNode result = AdminJson.MAPPER.createObjectNode();
     result.set(
         "health", AdminJson.MAPPER.valueToTree(new NodeHealth(true, isLeader, 1, 1, List.of())));
+    if (isLeader) {
+      addLog(result, Role.LEADER, 1, 1);
+    }
     replies.put(cluster.getNode(nodeName), new AdminClient.Reply(result, ""));
     return result;
+  }
+
+  private static void addLog(ObjectNode reply, Role role, long epoch, long term) {
+    reply.putObject("log").put("role", role.name()).put("epoch", epoch).put("term", term);
   }
 
   private static void addWorker(ObjectNode reply, int gatewayId, String firmName, long waitNs) {

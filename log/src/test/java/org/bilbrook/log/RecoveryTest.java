@@ -349,7 +349,25 @@ class RecoveryTest {
     }
 
     cluster.assertNoLeader();
+    assertTrue(cluster.getStatus(first).detail().contains("bilbrook log recover"));
     assertTrue(cluster.getStatus(first).detail().contains("has seen a commit"));
+  }
+
+  @Test
+  void laggingFollowerAdvisesNoRecovery() {
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    cluster.simulation.isolateHost(follower.getName());
+    cluster.runForMs(1000);
+
+    follower
+        .getLog()
+        .reportObservedCommit(
+            cluster.history.getCommit(cluster.history.getCommitCount() - 1).index());
+    cluster.runForMs(1000);
+
+    String detail = cluster.getStatus(follower).detail();
+    assertFalse(detail.contains("recover"), detail);
+    assertTrue(detail.contains("has not received"), detail);
   }
 
   @Test

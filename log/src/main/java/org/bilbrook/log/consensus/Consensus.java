@@ -479,7 +479,9 @@ public final class Consensus implements Agent {
     if (!hasLeader && lacksObservedCommit()) {
       return "an ingress or relay has seen a commit at position "
           + (observedPosition.get() - 1)
-          + ", beyond this log; see 'bilbrook log recover' if no replica leads";
+          + (isCommitMissingFromMajority
+              ? ", which a majority of replicas lacks; see 'bilbrook log recover'"
+              : ", which this replica has not received");
     }
     int suspendedSet = hasLeader ? 0 : Suspensions.getExcludedSet(context.getSuspensions());
     for (Peer peer : context.peers()) {

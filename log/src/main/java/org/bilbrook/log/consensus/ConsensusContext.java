@@ -77,6 +77,10 @@ record ConsensusContext(
         && Integer.bitCount(peerSet) + 1 >= quorumSize;
   }
 
+  boolean isAnyPeerLeading() {
+    return listPeerReports().stream().anyMatch(ReplicaReport::isLeader);
+  }
+
   /** Returns the latest report of each connected peer. */
   List<ReplicaReport> listPeerReports() {
     return peers.stream().map(peer -> peer.report).filter(Objects::nonNull).toList();

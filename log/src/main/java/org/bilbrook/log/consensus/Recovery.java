@@ -56,7 +56,7 @@ final class Recovery {
     if (reports == null
         || context.clock().getNowNs() < nextDecisionNs
         || follower.getLiveLeader() != null
-        || context.listPeerReports().stream().anyMatch(ReplicaReport::isLeader)) {
+        || context.isAnyPeerLeading()) {
       return 0;
     }
     Decision decision = reports.decideRecovery(context.quorumSize());
@@ -127,7 +127,7 @@ final class Recovery {
 
   /** Returns why the gate is not open. */
   String describeWait() {
-    if (!refusal.isEmpty() && follower.getLiveLeader() == null) {
+    if (!refusal.isEmpty() && follower.getLiveLeader() == null && !context.isAnyPeerLeading()) {
       return "automatic recovery is refused: " + refusal + "; see 'bilbrook log recover'";
     }
     if (gate.getState() != State.CLOSED) {

@@ -77,7 +77,7 @@ public final class LogNodeService {
         () ->
             log.getUnreachableNames().stream()
                 .collect(Collectors.toMap(name -> name, _ -> "no connection to its log port")));
-    context.addReadinessCheck("log is restored", () -> log.getStatus().restored());
+    context.addReadinessCheck("the replica has caught up", () -> log.getStatus().restored());
     context.addReadinessCheck(
         "a leader is reachable", () -> log.getLeaderlessNs() < LEADER_TIMEOUT_NS);
     addMetrics(context, log);
