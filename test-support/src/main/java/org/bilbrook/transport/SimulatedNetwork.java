@@ -23,6 +23,7 @@ public final class SimulatedNetwork implements Network {
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private final List<Agent> agents = new ArrayList<>();
   private final SimulatedDatagrams datagrams;
+  private int connectCount;
   private boolean isPaused;
   private boolean isClosed;
 
@@ -60,6 +61,11 @@ public final class SimulatedNetwork implements Network {
         .blockOutput();
   }
 
+  /** Returns the number of outbound connections so far, each of which would cost a handshake. */
+  public int getConnectCount() {
+    return connectCount;
+  }
+
   public boolean isClosed() {
     return isClosed;
   }
@@ -84,6 +90,7 @@ public final class SimulatedNetwork implements Network {
       InetSocketAddress address, Security security, ConnectionHandler handler) {
     var connection = new SimulatedConnection(simulation, this, address);
     connection.setHandler(handler);
+    connectCount++;
     return addConnection(connection);
   }
 
