@@ -16,11 +16,14 @@ import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.release.ChildRelays;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compares the edge relays' reports: what the schedule must allow for, and which relays are slow.
  */
 final class EdgeMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(EdgeMonitor.class);
   private static final long MIN_LAG_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A wide spread target means noisy hosts, on which a short lag costs less than a move. */
@@ -51,6 +54,7 @@ final class EdgeMonitor {
     int loadLimit = Integer.MAX_VALUE;
     long loadLimitEndNs;
     boolean wasExcluded;
+    boolean isDrainRecorded;
 
     /** The participants that it had when its reports stopped, until the return period ends. */
     int displacedCount;
@@ -68,6 +72,7 @@ final class EdgeMonitor {
   private final long windowNs;
   private final PeerHealth health;
   private final Map<String, Edge> edgesByName = new LinkedHashMap<>();
+  private long drainCount;
 
   EdgeMonitor(TreeNode node) {
     spreadTargetNs = node.settings().spreadTargetNs();
@@ -119,6 +124,26 @@ final class EdgeMonitor {
     }
     health.updateNodes(ChildRelays.HEARTBEAT_INTERVAL_NS);
     edgesByName.values().forEach(edge -> updateLoadLimit(edge, nowNs));
+  }
+
+  /** Logs and counts the changes of exclusion, on which only a leader acts. */
+  void recordDrains() {
+    for (Edge edge : edgesByName.values()) {
+      if (edge.isDrainRecorded != edge.health.isExcluded()) {
+        edge.isDrainRecorded = edge.health.isExcluded();
+        drainCount += edge.isDrainRecorded ? 1 : 0;
+        LOG.warn(
+            "{} relay {} with {} participants: {}",
+            edge.isDrainRecorded ? "Draining" : "Readmitting",
+            edge.name,
+            edge.participantCount,
+            streamReportingEdges().map(EdgeMonitor::describeLag).collect(Collectors.joining("; ")));
+      }
+    }
+  }
+
+  long getDrainCount() {
+    return drainCount;
   }
 
   int getEdgeCount() {

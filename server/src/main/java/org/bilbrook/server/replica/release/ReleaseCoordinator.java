@@ -208,10 +208,12 @@ final class ReleaseCoordinator {
             schedule.getMinBatchIntervalNs(),
             timing,
             edges.getExcludedRelays(),
+            edges.getDrainCount(),
             edges.describeBottlenecks());
     if (!isLeading()) {
       return;
     }
+    edges.recordDrains();
     sendHeartbeat();
     if (heartbeatIndex % HEARTBEATS_PER_ZONE_UPDATE == 0) {
       var message = codec.startMessage(new ZoneDelaysEncoder());
