@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.core.clock.ClockStatus;
@@ -32,6 +33,7 @@ final class IngressMonitor {
   private final TokenBucket expiredWaitLines;
   private final Histogram windowsNs = new Histogram(1000, MAX_RECORDED_WINDOW_NS, 2);
   private final long[] refusedCounts = new long[RefusalReason.values().length];
+  private final Map<String, Integer> unloggedMoveCountsByCause = new TreeMap<>();
   private long suppressedLineCount;
   private long frameCount;
   private long datagramCount;
@@ -41,6 +43,7 @@ final class IngressMonitor {
   private long flooredRunCount;
   private long expiredWaitCount;
   private long disconnectCount;
+  private long moveCount;
   private long percentileDueNs;
   private long windowP50Ns;
   private long windowP99Ns;
@@ -129,6 +132,12 @@ final class IngressMonitor {
     }
   }
 
+  /** Records a Move message. The next {@link #createStatus} logs one line for each cause. */
+  void recordMove(String cause) {
+    moveCount++;
+    unloggedMoveCountsByCause.merge(cause, 1, Integer::sum);
+  }
+
   /** Records a connection that the worker closes; {@code peer} is a session or an address. */
   void recordDisconnect(Object peer, DisconnectCode code, String reason, long nowNs) {
     disconnectCount++;
@@ -170,6 +179,9 @@ final class IngressMonitor {
       windowP99Ns = windowsNs.getValueAtPercentile(99);
       windowsNs.reset();
     }
+    unloggedMoveCountsByCause.forEach(
+        (cause, count) -> LOG.info("Asked {} gateways to move {}", count, cause));
+    unloggedMoveCountsByCause.clear();
     int gatewayCount = 0;
     GatewaySession slowest = null;
     List<GatewayClockReport> gateways = GatewayClockReport.createReports(sessions);
@@ -201,6 +213,7 @@ final class IngressMonitor {
         flooredRunCount,
         expiredWaitCount,
         disconnectCount,
+        moveCount,
         windowP50Ns,
         windowP99Ns,
         slowest == null

@@ -80,6 +80,8 @@ public final class IngressService {
         "expired_waits", "Waits for a late gateway that ran out", IngressStatus::expiredWaitCount);
     metrics.addCounter(
         "disconnects", "Connections closed with an error", IngressStatus::disconnectCount);
+    metrics.addCounter(
+        "moves", "Requests that a gateway move to or from this worker", IngressStatus::moveCount);
     metrics.addGauge("gateways", "Logged-on gateways", IngressStatus::gatewayCount);
     metrics.addGauge(
         "degraded_gateways", "Gateways with a flagged clock", it -> it.degradedGateways().size());

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param acceptedCount orders and results passed to the leader for sequencing
  * @param flooredRunCount runs in which an order was raised to its gateway's watermark
  * @param expiredWaitCount times that slots were closed without a late gateway's watermark
+ * @param moveCount requests that a gateway move to or from this worker
  * @param windowP50Ns median age of a slot's start when it closed, over the last second
  * @param windowP99Ns 99th percentile of the same
  */
@@ -37,6 +38,7 @@ public record IngressStatus(
     long flooredRunCount,
     long expiredWaitCount,
     long disconnectCount,
+    long moveCount,
     long windowP50Ns,
     long windowP99Ns,
     @Nullable SlowestGateway slowestGateway,

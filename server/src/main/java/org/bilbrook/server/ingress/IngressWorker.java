@@ -111,8 +111,8 @@ public final class IngressWorker implements Agent {
             config, clocks, admission, controller, pacer, replies, fragments, monitor);
     sessions =
         new SessionTable(config, clocks, closer, admission, catchUp, replies, leader, monitor);
-    standbys = new StandbyTable(replies, config.settings(), nowNs);
     outcomeQueries = new OutcomeQueries(leader, replies);
+    standbys = new StandbyTable(replies, monitor, config.settings(), nowNs);
     frames =
         new FrameReceiver(
             sessions,

@@ -347,6 +347,7 @@ final class SessionTable {
     for (GatewaySession session : List.copyOf(sessions)) {
       if (session.handover.tryStartLeaving()) {
         replies.sendMove(session.connection);
+        monitor.recordMove("away: this ingress is slow or stopping");
       } else if (!session.isEstablished
           && nowNs - session.lastFrameTimeNs > config.settings().silenceTimeoutNs()) {
         disconnect(session, DisconnectCode.UNAVAILABLE, "the logon was not logged", nowNs);

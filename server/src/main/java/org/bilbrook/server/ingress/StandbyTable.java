@@ -49,6 +49,7 @@ final class StandbyTable {
   }
 
   private final ReplyWriter replies;
+  private final IngressMonitor monitor;
   private final List<Standby> standbys = new ArrayList<>();
   private final BitSet requestedGatewayIds = new BitSet();
   private final long minOutageNs;
@@ -58,8 +59,9 @@ final class StandbyTable {
   private boolean wasHealthyInRound;
   private int moveLimit = FIRST_ROUND_MOVE_COUNT;
 
-  StandbyTable(ReplyWriter replies, IngressSettings settings, long nowNs) {
+  StandbyTable(ReplyWriter replies, IngressMonitor monitor, IngressSettings settings, long nowNs) {
     this.replies = replies;
+    this.monitor = monitor;
     // A little below the silence after which gateways leave.
     minOutageNs = settings.silenceTimeoutNs() * 3 / 4;
     leaderContactTimeNs = nowNs - minOutageNs;
@@ -105,6 +107,7 @@ final class StandbyTable {
     for (Standby standby : standbys) {
       if (standby.request.gatewayId() == gatewayId && nowNs - standby.moveDeadlineNs >= 0) {
         sendMove(standby, Handover.State.EVACUATING, nowNs);
+        monitor.recordMove("here: the leader finds their worker silent, slow or stopping");
       }
     }
   }
@@ -174,6 +177,7 @@ final class StandbyTable {
       if (standby.request.isPreferred() && !requestedGatewayIds.get(gatewayId)) {
         requestedGatewayIds.set(gatewayId);
         sendMove(standby, Handover.State.RETURNING, nowNs);
+        monitor.recordMove("back: they prefer this worker, which has recovered");
         moveCount++;
       }
     }

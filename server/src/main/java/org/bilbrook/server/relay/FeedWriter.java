@@ -84,6 +84,7 @@ final class FeedWriter {
   }
 
   void rejectSession(Status status, String reason) {
+    recordDisconnect();
     FirmAcceptor.rejectConnection(control, status, reason);
   }
 
@@ -183,9 +184,16 @@ final class FeedWriter {
   }
 
   void close(String reason) {
+    recordDisconnect();
     control.close(reason);
     if (data != null) {
       data.close(reason);
+    }
+  }
+
+  private void recordDisconnect() {
+    if (!control.isClosed()) {
+      context.disconnectCount.incrementAndGet();
     }
   }
 

@@ -138,6 +138,8 @@ public final class RelayService {
         worker.lostParticipantCount::get,
         labels);
     metrics.addCounter(
+        "relay_disconnects", "Feeds that the relay has ended", worker.disconnectCount::get, labels);
+    metrics.addCounter(
         "relay_refused_participants",
         "Logons refused for lack of capacity",
         worker.refusedParticipantCount::get,

@@ -38,6 +38,7 @@ final class WorkerContext {
   final AtomicLong replayedBatchCount = new AtomicLong();
   final AtomicLong missedReleaseCount = new AtomicLong();
   final AtomicLong lostParticipantCount = new AtomicLong();
+  final AtomicLong disconnectCount = new AtomicLong();
   final AtomicLong refusedParticipantCount = new AtomicLong();
 
   private final Int2ObjectHashMap<ByteRateLimit> replayLimitsByFirmId = new Int2ObjectHashMap<>();

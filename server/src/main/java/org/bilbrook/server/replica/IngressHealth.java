@@ -2,6 +2,7 @@ package org.bilbrook.server.replica;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.bilbrook.core.health.PeerHealth;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ final class IngressHealth {
     long unpausedNs;
 
     boolean isConnected;
+    boolean isDrained;
 
     Ingress(String name, PeerHealth.Node node) {
       this.name = name;
@@ -59,16 +61,25 @@ final class IngressHealth {
       }
       return false;
     }
+
+    String describeMeasurements() {
+      return isConnected
+          ? "%s lags by %d us%s"
+              .formatted(name, delayNs / 1000, isClockDoubtful() ? " and doubts its clock" : "")
+          : name + " is disconnected";
+    }
   }
 
   private final PeerHealth health;
+  private final SequencerCounters counters;
   private final List<Ingress> ingresses = new ArrayList<>();
   private final long windowNs;
   private double usualBytesPerNs;
   private boolean isAnyExcluded;
   private int doubtfulClockCount;
 
-  IngressHealth(long evictionTimeoutNs) {
+  IngressHealth(long evictionTimeoutNs, SequencerCounters counters) {
+    this.counters = counters;
     windowNs = evictionTimeoutNs;
     health =
         new PeerHealth(
@@ -179,19 +190,20 @@ final class IngressHealth {
     return delayNs;
   }
 
-  private static void applyExclusion(Ingress ingress) {
+  private void applyExclusion(Ingress ingress) {
+    if (ingress.isDrained != ingress.node.isExcluded()) {
+      ingress.isDrained = ingress.node.isExcluded();
+      (ingress.isDrained ? counters.drainCount : counters.readmissionCount).incrementAndGet();
+      LOG.warn(
+          "{} ingress {}: {}",
+          ingress.isDrained ? "Draining" : "Readmitting",
+          ingress.name,
+          ingresses.stream().map(Ingress::describeMeasurements).collect(Collectors.joining("; ")));
+    }
     for (int index = 0; index < ingress.sources.size(); index++) {
       Source source = ingress.sources.get(index);
       source.isLagging = ingress.node.isLagging();
-      if (source.isExcluded != ingress.node.isExcluded()) {
-        source.isExcluded = ingress.node.isExcluded();
-        LOG.warn(
-            "{} worker {} of ingress {}; its lag is {} us",
-            source.isExcluded ? "Moving the gateways off" : "Readmitting",
-            source.sourceId,
-            ingress.name,
-            ingress.delayNs / 1000);
-      }
+      source.isExcluded = ingress.isDrained;
     }
   }
 }

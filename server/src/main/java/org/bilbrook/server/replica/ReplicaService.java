@@ -159,6 +159,18 @@ public final class ReplicaService {
         "Ingress workers evicted by this replica",
         counters.evictionCount::get);
     metrics.addCounter(
+        "sequencer_suspicions",
+        "Silent or disconnected ingress workers whose gateways this replica has told to move",
+        counters.suspicionCount::get);
+    metrics.addCounter(
+        "sequencer_ingress_drains",
+        "Slow ingresses whose gateways this replica has told to move",
+        counters.drainCount::get);
+    metrics.addCounter(
+        "sequencer_ingress_readmissions",
+        "Drained ingresses that this replica has readmitted",
+        counters.readmissionCount::get);
+    metrics.addCounter(
         "sequencer_leaderships", "Terms that this replica has led", counters.leadershipCount::get);
     metrics.addCounter(
         "sequencer_models", "Clock models that this replica has applied", counters.modelCount::get);

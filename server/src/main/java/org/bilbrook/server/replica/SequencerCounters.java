@@ -9,6 +9,9 @@ final class SequencerCounters {
   final StageTimer stages = new StageTimer();
   final AtomicLong committedSequence = new AtomicLong();
   final AtomicLong evictionCount = new AtomicLong();
+  final AtomicLong suspicionCount = new AtomicLong();
+  final AtomicLong drainCount = new AtomicLong();
+  final AtomicLong readmissionCount = new AtomicLong();
   final AtomicLong leadershipCount = new AtomicLong();
   final AtomicLong modelCount = new AtomicLong();
 

@@ -57,6 +57,7 @@ final class Source {
   private long disconnectedNs;
 
   private boolean isSuspected;
+  private boolean isSuspicionReported;
 
   /** The first part of the current stall, in which the gateways stay; 0 for an ordinary stall. */
   private long graceNs;
@@ -78,8 +79,19 @@ final class Source {
     return awaitedFragmentNumber > 0 ? 0 : Math.max(0, closedThroughNs);
   }
 
-  long getStalledNs() {
-    return stalledNs;
+  /** Returns the evidence for a move of the source's gateways, or for its eviction. */
+  String describeFailure() {
+    return isSuspected
+        ? "it closed no slot for %d ms%s"
+            .formatted(stalledNs / 1_000_000, isLinkClosed() ? ", and its link is closed" : "")
+        : "it has lagged for %d ms since its ingress was drained".formatted(excludedNs / 1_000_000);
+  }
+
+  /** Returns true once for each suspicion that makes the source's gateways move. */
+  boolean pollNewSuspicion() {
+    boolean wasReported = isSuspicionReported;
+    isSuspicionReported = isSuspected && isDisplacingGateways();
+    return isSuspicionReported && !wasReported;
   }
 
   /** Returns whether the link has closed, or half the eviction timeout has passed in a stall. */

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -99,7 +100,7 @@ final class SourceManager {
       long evictionTimeoutNs) {
     this.marketClock = marketClock;
     this.evictionTimeoutNs = evictionTimeoutNs;
-    health = new IngressHealth(evictionTimeoutNs);
+    health = new IngressHealth(evictionTimeoutNs, counters);
     this.sessions = sessions;
     this.merger = merger;
     this.dispatcher = dispatcher;
@@ -486,11 +487,12 @@ final class SourceManager {
     health.updateSources(waitedNs, usualCommitNs, wasIdle);
     wasIdle = false;
     long marketTimeNs = marketClock.getTimeNs();
-    for (int gatewayId :
+    int[] expiredGatewayIds =
         handovers.findExpired(
-            waitedNs, evictionTimeoutNs, marketTimeNs, this::getReceivedThroughNs)) {
-      LOG.warn("Releasing the horizon: the handover of gateway {} timed out", gatewayId);
-      handovers.remove(gatewayId);
+            waitedNs, evictionTimeoutNs, marketTimeNs, this::getReceivedThroughNs);
+    if (expiredGatewayIds.length > 0) {
+      LOG.warn("Releasing the horizon: the handover of gateways {} timed out", expiredGatewayIds);
+      Arrays.stream(expiredGatewayIds).forEach(handovers::remove);
     }
     boolean isAnyProgressing = false;
     for (Source source : sessions.getSources()) {
@@ -500,6 +502,14 @@ final class SourceManager {
     boolean isBacklogExpired = isBacklogExpired(marketTimeNs);
     for (Source source : sessions.getSources()) {
       source.recordWait(waitedNs, evictionTimeoutNs, isAnyProgressing, isBacklogExpired);
+      if (isAnyProgressing && source.pollNewSuspicion()) {
+        counters.suspicionCount.incrementAndGet();
+        LOG.warn(
+            "Moving {} gateways off ingress worker {}: {}",
+            source.sessionCount,
+            source.sourceId,
+            source.describeFailure());
+      }
       if (source.isExcluded && source.isLagging && !isLastResort(null)) {
         source.recordAvoidableLag(waitedNs);
       }
@@ -523,9 +533,7 @@ final class SourceManager {
             "Evicting ingress worker {} with {} sessions: {}",
             source.sourceId,
             source.sessionCount,
-            source.isExcluded
-                ? "its ingress is excluded"
-                : "it closed no slot for " + source.getStalledNs() / 1_000_000 + " ms");
+            source.describeFailure());
         counters.evictionCount.incrementAndGet();
         sessions.findGatewayIds(source).forEach(this::evictSession);
       }
@@ -544,6 +552,7 @@ final class SourceManager {
         deferredLogonsByGateway::containsKey);
     for (int id = ends.findDueGateway(0); id >= 0; id = ends.findDueGateway(id + 1)) {
       if (sessions.getSession(id).endState() == Session.EndState.CONNECTED) {
+        LOG.warn("Closing the session of gateway {}: its lease expired at a silent worker", id);
         evictSession(id);
       }
     }

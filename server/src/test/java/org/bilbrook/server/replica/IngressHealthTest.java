@@ -21,7 +21,8 @@ class IngressHealthTest {
   private static final int SOURCE_COUNT = 10;
   private static final List<Integer> SLOW_SOURCE_IDS = List.of(0, 1);
 
-  private final IngressHealth health = new IngressHealth(250 * MILLISECOND_NS);
+  private final SequencerCounters counters = new SequencerCounters();
+  private final IngressHealth health = new IngressHealth(250 * MILLISECOND_NS, counters);
   private final List<Source> sources = new ArrayList<>();
 
   @BeforeEach
@@ -44,6 +45,7 @@ class IngressHealthTest {
     }
 
     assertEquals(SLOW_SOURCE_IDS, getExcludedSourceIds());
+    assertEquals(1, counters.drainCount.get());
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.core.health.PeerHealth;
@@ -58,6 +59,7 @@ public final class LeaderMonitor implements ScheduledAgent {
   private final TransferHoldDown holdDown = new TransferHoldDown();
   private final ReplicaHealth ownHealth;
   private final Map<String, ReplicaHealth> healthByPeerName = new HashMap<>();
+  private final AtomicLong transferCount = new AtomicLong();
   private long sampleTimeNs;
   private long warnedTerm;
   private String currentLeaderName = "";
@@ -98,6 +100,12 @@ public final class LeaderMonitor implements ScheduledAgent {
             "replica_slow",
             "1 while this replica is too slow to lead, compared with the others",
             () -> monitor.slowMeasures.isEmpty() ? 0 : 1);
+    context
+        .getMetrics()
+        .addCounter(
+            "replica_leadership_transfers",
+            "Terms in which this replica has tried to replace a slow leader, itself or another",
+            monitor.transferCount::get);
   }
 
   @Override
@@ -207,9 +215,12 @@ public final class LeaderMonitor implements ScheduledAgent {
     long term = slowLeaderClock.checkExpiry(nowNs, LAG_WINDOW_NS) ? status.term() : 0;
     if (term != 0 && term != warnedTerm) {
       warnedTerm = term;
+      transferCount.incrementAndGet();
       LOG.warn(
-          "Seeking another leader: {} is slow and has not transferred the leadership",
-          status.leaderName());
+          "Seeking another leader: {} is slow and has not transferred the leadership; its probes take {} us, and it reports {}",
+          currentLeaderName,
+          peers.getDelayNs(currentLeaderName, nowNs) / 1000,
+          healthByPeerName.getOrDefault(currentLeaderName, ownHealth).describeDelays(ownHealth));
     }
     log.setSuspectedTerm(term);
   }
@@ -222,10 +233,11 @@ public final class LeaderMonitor implements ScheduledAgent {
   private void transferLeadership(String targetName, long term) {
     if (term != warnedTerm) {
       warnedTerm = term;
+      transferCount.incrementAndGet();
       LOG.warn(
           "Handing the leadership to {}; much longer here than on the other replicas: {}",
           targetName,
-          slowMeasures);
+          ownHealth.describeDelays(healthByPeerName.getOrDefault(targetName, ownHealth)));
     }
     log.requestTransfer(targetName);
   }
@@ -279,6 +291,21 @@ public final class LeaderMonitor implements ScheduledAgent {
           .filter(entry -> entry.getValue().isLagging() || entry.getValue().isExcluded())
           .map(Map.Entry::getKey)
           .collect(Collectors.toSet());
+    }
+
+    /** Returns each lagging measure with its value, and that of {@code other}. */
+    List<String> describeDelays(ReplicaHealth other) {
+      return findLaggingMeasures().stream()
+          .filter(_ -> hasReport() && other.hasReport())
+          .sorted()
+          .map(
+              measure ->
+                  "%s, %d against %d us"
+                      .formatted(
+                          measure.getDescription(),
+                          getReportedDelayNs(measure) / 1000,
+                          other.getReportedDelayNs(measure) / 1000))
+          .toList();
     }
 
     String describeExclusions() {
