@@ -67,7 +67,6 @@ public record IngressSettings(
         factor * MILLISECONDS.toNanos(1),
         factor == 1 ? 60_000 : 2500 * coreCount,
         factor * MILLISECONDS.toNanos(1),
-        // Below the leader's eviction timeout, which a longer stall would trigger.
         MILLISECONDS.toNanos(factor == 1 ? 120 : 150),
         factor * MILLISECONDS.toNanos(150),
         384L << 20,

@@ -42,15 +42,15 @@ final class Source {
   /** The length of the fragments since {@link IngressHealth} last reset it. */
   long receivedLength;
 
-  private long sinceProgressNs = Long.MAX_VALUE / 2;
+  private long sinceFragmentNs = Long.MAX_VALUE / 2;
 
   /** The sum of {@link #recordAvoidableLag} in the current exclusion. */
   private long excludedNs;
 
-  /** For how long the leader has waited without {@link #closedThroughNs} advancing. */
-  private long stalledNs;
+  /** For how long the leader has waited for a fragment. */
+  private long silentNs;
 
-  /** The part of {@link #stalledNs} since a gateway last left. */
+  /** The part of {@link #silentNs} since a gateway last left. */
   private long sinceDepartureNs;
 
   /** The part of {@link #sinceDepartureNs} since the link closed. */
@@ -82,8 +82,8 @@ final class Source {
   /** Returns the evidence for a move of the source's gateways, or for its eviction. */
   String describeFailure() {
     return isSuspected
-        ? "it closed no slot for %d ms%s"
-            .formatted(stalledNs / 1_000_000, isLinkClosed() ? ", and its link is closed" : "")
+        ? "it sent no fragment for %d ms%s"
+            .formatted(silentNs / 1_000_000, isLinkClosed() ? ", and its link is closed" : "")
         : "it has lagged for %d ms since its ingress was drained".formatted(excludedNs / 1_000_000);
   }
 
@@ -94,7 +94,7 @@ final class Source {
     return isSuspicionReported && !wasReported;
   }
 
-  /** Returns whether the link has closed, or half the eviction timeout has passed in a stall. */
+  /** Returns whether the link has closed, or half the eviction timeout has passed in silence. */
   boolean isSuspected() {
     return isSuspected;
   }
@@ -106,29 +106,33 @@ final class Source {
 
   /** Returns whether the other sources must request this source's gateways to move. */
   boolean isDisplacingGateways() {
-    return mustEvacuate() || (isSuspected && stalledNs > graceNs);
+    return mustEvacuate() || (isSuspected && silentNs > graceNs);
   }
 
   boolean mustEvacuate() {
     return isExcluded || isDraining();
   }
 
-  boolean hasRecentProgress(long timeoutNs) {
-    return isPaused || sinceProgressNs <= timeoutNs / 2;
+  boolean isResponsive(long timeoutNs) {
+    return isPaused || sinceFragmentNs <= timeoutNs / 2;
   }
 
   LogonState getLogonState(long timeoutNs) {
     SourceLink openLink = getOpenLink();
-    if (openLink == null || !hasRecentProgress(timeoutNs)) {
+    if (openLink == null || !isResponsive(timeoutNs)) {
       return LogonState.CLOSED;
     }
     // A logon request waits behind the fragments that the leader does not read.
     return isPaused ? LogonState.BUSY : openLink.getLogonState();
   }
 
-  void recordProgress() {
-    sinceProgressNs = 0;
-    stalledNs = 0;
+  /**
+   * Records a fragment, whether or not it closes a slot. A worker sends one every few milliseconds
+   * while it waits for its gateways, and limits that wait itself.
+   */
+  void recordLiveness() {
+    sinceFragmentNs = 0;
+    silentNs = 0;
   }
 
   /** Adds time in which the excluded source lagged while another could take its gateways. */
@@ -144,24 +148,24 @@ final class Source {
   /**
    * Adds time during which the leader was ready for this source's fragments.
    *
-   * @param isAnyProgressing false if no source has recent progress. The leader may then be the one
+   * @param isAnyResponsive false if no source is responsive. The leader may then be the one
    *     that is cut off, and an eviction would only refuse orders
    * @param isBacklogExpired whether the pending orders are too old for a handover, so that only
    *     this source's retained fragments can still have them accepted
    */
   void recordWait(
-      long waitedNs, long timeoutNs, boolean isAnyProgressing, boolean isBacklogExpired) {
-    sinceProgressNs += waitedNs;
+      long waitedNs, long timeoutNs, boolean isAnyResponsive, boolean isBacklogExpired) {
+    sinceFragmentNs += waitedNs;
 
     excludedNs = isExcluded && sessionCount > 0 ? excludedNs : 0;
-    stalledNs = sessionCount == 0 || isPaused ? 0 : stalledNs + waitedNs;
-    stalledNs = isAnyProgressing ? stalledNs : Math.min(stalledNs, timeoutNs / 2 + 1);
-    sinceDepartureNs = Math.min(stalledNs, sinceDepartureNs + waitedNs);
+    silentNs = sessionCount == 0 || isPaused ? 0 : silentNs + waitedNs;
+    silentNs = isAnyResponsive ? silentNs : Math.min(silentNs, timeoutNs / 2 + 1);
+    sinceDepartureNs = Math.min(silentNs, sinceDepartureNs + waitedNs);
     disconnectedNs = isLinkClosed() ? Math.min(sinceDepartureNs, disconnectedNs + waitedNs) : 0;
     if (!isSuspected) {
       graceNs = isBacklogExpired ? RECONNECT_GRACE_NS : 0;
     }
-    isSuspected = disconnectedNs > 0 || stalledNs > timeoutNs / 2;
+    isSuspected = disconnectedNs > 0 || silentNs > timeoutNs / 2;
   }
 
   /**
@@ -198,10 +202,10 @@ final class Source {
    */
   boolean isEvictionDue(long timeoutNs, boolean hasConnected) {
     long shortTimeoutNs = timeoutNs / SHORT_TIMEOUT_DIVISOR;
-    long stallTimeoutNs = hasConnected ? timeoutNs : NEVER_CONNECTED_TIMEOUT_FACTOR * timeoutNs;
+    long silenceTimeoutNs = hasConnected ? timeoutNs : NEVER_CONNECTED_TIMEOUT_FACTOR * timeoutNs;
     long extensionNs = sinceDepartureNs > shortTimeoutNs ? 0 : timeoutNs / 2;
-    boolean isOverdue = stalledNs > stallTimeoutNs + extensionNs || disconnectedNs > shortTimeoutNs;
-    return (isOverdue && stalledNs > graceNs + shortTimeoutNs)
+    boolean isOverdue = silentNs > silenceTimeoutNs + extensionNs || disconnectedNs > shortTimeoutNs;
+    return (isOverdue && silentNs > graceNs + shortTimeoutNs)
         || excludedNs > 2 * timeoutNs
         || (disconnectedNs > 0 && isDraining());
   }

@@ -133,7 +133,7 @@ final class SourceManager {
     observedHorizonNs = Math.max(observedHorizonNs, resume.observedHorizonNs());
     source.awaitedFragmentNumber = resume.lastHandoverFragmentNumber();
     health.addSource(source, String.valueOf(link.getConnection().getPeerName()));
-    source.recordProgress();
+    source.recordLiveness();
     for (int gatewayId : sessions.findGatewayIds(source)) {
       Session session = sessions.getSession(gatewayId);
       if (session.incarnation() == incarnation) {
@@ -382,10 +382,8 @@ final class SourceManager {
     if (fragmentNumber >= source.awaitedFragmentNumber) {
       source.awaitedFragmentNumber = 0;
     }
-    if (fragment.closedThroughNs() > source.closedThroughNs) {
-      source.closedThroughNs = fragment.closedThroughNs();
-      source.recordProgress();
-    }
+    source.closedThroughNs = Math.max(source.closedThroughNs, fragment.closedThroughNs());
+    source.recordLiveness();
     updateFlowControl(source);
   }
 
@@ -475,7 +473,7 @@ final class SourceManager {
   }
 
   /**
-   * Evicts the sources that have closed no slot for too long, ends overdue handovers, and retries
+   * Evicts the sources that have been silent for too long, ends overdue handovers, and retries
    * the deferred logons.
    *
    * @param waitedNs the time since the last call during which the leader was ready for fragments
@@ -494,15 +492,15 @@ final class SourceManager {
       LOG.warn("Releasing the horizon: the handover of gateways {} timed out", expiredGatewayIds);
       Arrays.stream(expiredGatewayIds).forEach(handovers::remove);
     }
-    boolean isAnyProgressing = false;
+    boolean isAnyResponsive = false;
     for (Source source : sessions.getSources()) {
-      isAnyProgressing |= source.hasRecentProgress(evictionTimeoutNs);
+      isAnyResponsive |= source.isResponsive(evictionTimeoutNs);
     }
     isAnySourceSuspected = false;
     boolean isBacklogExpired = isBacklogExpired(marketTimeNs);
     for (Source source : sessions.getSources()) {
-      source.recordWait(waitedNs, evictionTimeoutNs, isAnyProgressing, isBacklogExpired);
-      if (isAnyProgressing && source.pollNewSuspicion()) {
+      source.recordWait(waitedNs, evictionTimeoutNs, isAnyResponsive, isBacklogExpired);
+      if (isAnyResponsive && source.pollNewSuspicion()) {
         counters.suspicionCount.incrementAndGet();
         LOG.warn(
             "Moving {} gateways off ingress worker {}: {}",

@@ -1,6 +1,5 @@
 package org.bilbrook.server.setup;
 
-import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.ingress.IngressSettings;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.ConfigException;
@@ -14,11 +13,7 @@ final class SettingRelations {
   /** Throws {@link ConfigException} for the first relation that {@code cluster} violates. */
   static void checkRelations(ClusterConfig cluster) {
     IngressSettings ingress = cluster.getSettings(IngressSettings.DEFAULTS);
-    ClockSettings clock = cluster.getSettings(ClockSettings.DEFAULTS);
     checkWithinEvictionTimeout(cluster, "ingress.silence_timeout", ingress.silenceTimeoutNs());
-    checkWithinEvictionTimeout(cluster, "ingress.max_shared_stall", ingress.maxSharedStallNs());
-    checkWithinEvictionTimeout(cluster, "ingress.slack", ingress.slackNs());
-    checkWithinEvictionTimeout(cluster, "clock.max_window", clock.maxWindowNs());
   }
 
   private static void checkWithinEvictionTimeout(ClusterConfig cluster, String key, long waitNs) {
