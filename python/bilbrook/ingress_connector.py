@@ -49,7 +49,8 @@ class IngressLink:
         self.is_connected = False
         self.is_logon_sent = False
         self.is_logged_on = False
-        self.is_evicted = False
+        # The messages of an abandoned session may still precede StandbyAccepted.
+        self.is_leaving_session = False
 
 
 class SessionCallbacks(NamedTuple):
@@ -130,8 +131,7 @@ class IngressConnector:
             if self._is_attempt(link):
                 self._log_on_with_connected_attempt()
             else:
-                is_preferred = link.endpoint_index == _PREFERRED_INDEX
-                link.connection.send(self._callbacks.encode_standby(is_preferred))
+                self._send_standby(link)
             while True:
                 message = await link.connection.receive(
                     link.silence_timeout_s, messages.SCHEMA_VERSION
@@ -156,6 +156,9 @@ class IngressConnector:
                 link.connection.close()
 
     def _process_message(self, link: IngressLink, message: Message) -> None:
+        if link.is_leaving_session and message.template_id != messages.STANDBY_ACCEPTED:
+            return
+        link.is_leaving_session = False
         match message.template_id:
             case messages.STATUS:
                 market_time_ns, interval_ns, _, timeout_ms, link.clock_status = (
@@ -179,9 +182,10 @@ class IngressConnector:
                 if link is self._candidate:
                     self._adopt_candidate()
                 self._start_move(link)
+            case messages.SESSION_CLOSED if link.is_logon_sent:
+                self._handle_closed_session(link, message)
             case messages.DISCONNECT:
                 (code,) = message.unpack_fields("B")
-                link.is_evicted = code == messages.EVICTED_DISCONNECT_CODE
                 if link.is_logged_on and code == messages.THROTTLED_DISCONNECT_CODE:
                     self._callbacks.handle_throttling()
                 is_fatal = link.is_logon_sent and code in messages.FATAL_DISCONNECT_CODES
@@ -192,10 +196,39 @@ class IngressConnector:
         link.silence_timeout_s = self._reconnect_timeout_s or _FIRST_REPLY_TIMEOUT_S
         link.connection.send(self._callbacks.encode_logon())
 
+    def _send_standby(self, link: IngressLink) -> None:
+        """Also ends the session or logon of `link`."""
+        link.is_leaving_session = link.is_logon_sent
+        link.is_logon_sent = link.is_logged_on = False
+        link.standby_since_s = None
+        link.silence_timeout_s = _FIRST_REPLY_TIMEOUT_S
+        link.connection.send(
+            self._callbacks.encode_standby(link.endpoint_index == _PREFERRED_INDEX)
+        )
+
+    def _handle_closed_session(self, link: IngressLink, message: Message) -> None:
+        (code,) = message.unpack_fields("B")
+        if link is not self._active:
+            # The move was rejected, and only another request repeats it.
+            self._is_move_requested = False
+            self._send_standby(link)
+        elif self._standby and self._standby.is_logon_sent:
+            self._callbacks.end_session()
+            self._is_move_requested = False
+            self._active, self._standby = self._standby, link
+            self._send_standby(link)
+        elif code == messages.EVICTED_DISCONNECT_CODE:
+            # The worker runs again, and moving would overload the others.
+            self._callbacks.end_session()
+            self._is_move_requested = link.is_logged_on = False
+            self._send_logon(link)
+        else:
+            raise ConnectionError(message.decode_text())
+
     def _accept_logon(self, link: IngressLink, message: Message) -> None:
         if link is not self._active and self._active:
-            self._active.task.cancel()
-            self._active, self._standby = link, None
+            self._send_standby(self._active)
+            self._active, self._standby = link, self._active
         self._stop_dialing()
         self._callbacks.end_session()
         link.is_logged_on = True
@@ -249,8 +282,7 @@ class IngressConnector:
         self._callbacks.end_session()
         self._is_move_requested = False
         standby = self._standby
-        # After an eviction, moving would leave this worker empty and overload the others.
-        if standby and standby.standby_since_s and (standby.is_logon_sent or not failed.is_evicted):
+        if standby and standby.standby_since_s:
             self._active, self._standby = standby, None
             self._stop_dialing()
             if not standby.is_logon_sent:
@@ -261,7 +293,7 @@ class IngressConnector:
             self._log_on_with_connected_attempt()
         else:
             self._start_dialing(
-                failed.endpoint_index, _CONCURRENT_DIAL_DELAY_S, has_failed=not failed.is_evicted
+                failed.endpoint_index, _CONCURRENT_DIAL_DELAY_S, has_failed=True
             )
 
     def _start_dialing(self, endpoint_index: int, delay_s: float, *, has_failed: bool) -> None:

@@ -24,6 +24,7 @@ class ScriptedConnection:
 
     def __init__(self) -> None:
         self.is_closed = asyncio.Event()
+        self._has_had_session = False
         self._requests: asyncio.Queue[Message] = asyncio.Queue()
         self._replies: asyncio.Queue[Message | Exception] = asyncio.Queue()
 
@@ -43,8 +44,8 @@ class ScriptedConnection:
     def send_reply(self, template_id: int, block: bytes = b"", data: bytes = b"") -> None:
         self._replies.put_nowait(Message(template_id, block, data, 0))
 
-    def send_disconnect(self, code: int) -> None:
-        self.send_reply(messages.DISCONNECT, bytes([code]), encode_text(f"code {code}"))
+    def send_disconnect(self, code: int, template_id: int = messages.DISCONNECT) -> None:
+        self.send_reply(template_id, bytes([code]), encode_text(f"code {code}"))
 
     def send_acknowledgement(self, gateway_sequence: int, sequence: int) -> None:
         block = struct.pack("<HHiqqqiH", 0, 0, 1, gateway_sequence, 0, sequence, 1000, 0)
@@ -54,9 +55,10 @@ class ScriptedConnection:
         self._replies.put_nowait(error)
 
     async def read_request(self, expected_template_id: int) -> Message:
-        while (request := await self._requests.get()).template_id == messages.STANDBY_ECHO:
-            assert request.unpack_fields("qq") == (7, 0)
-        assert request.template_id == expected_template_id
+        while (request := await self._requests.get()).template_id != expected_template_id:
+            if request.template_id != messages.FRAME or not self._has_had_session:
+                assert request.template_id == messages.STANDBY_ECHO
+                assert request.unpack_fields("qq") == (7, 0)
         return request
 
     async def read_order(self) -> tuple[int, int, bytes]:
@@ -73,6 +75,7 @@ class ScriptedConnection:
             "qqH?"
         )
         self.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 1, 1, 1))
+        self._has_had_session = True
         return attempt, is_reconnect
 
     async def accept_standby(self) -> bool:
@@ -194,9 +197,27 @@ def test_trades_on_old_connection_until_move_is_accepted() -> None:
         standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 1, 1, 1))
 
         assert await standby.read_order() == expected_order
-        await cluster.active.is_closed.wait()
+        await cluster.active.read_request(messages.STANDBY)
+        cluster.active.send_acknowledgement(1, 69)
         standby.send_acknowledgement(1, 70)
         assert await outcome == Acknowledgement(1, 70, 1000)
+
+    run_script(script)
+
+
+@pytest.mark.parametrize("is_closed_first", [False, True])
+def test_fails_back_on_old_connection_after_move(is_closed_first: bool) -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        standby = await cluster.accept_standby("b1")
+        cluster.active.send_reply(messages.MOVE)
+        if is_closed_first:
+            cluster.active.send_disconnect(UNAVAILABLE, messages.SESSION_CLOSED)
+        await standby.accept_logon()
+        await cluster.active.accept_standby()
+
+        standby.raise_error(EOFError())
+
+        assert await cluster.active.accept_logon() == (3, True)
 
     run_script(script)
 
@@ -228,8 +249,8 @@ def test_returns_to_preferred_worker_from_third_node(monkeypatch: pytest.MonkeyP
         preferred.send_reply(messages.MOVE)
 
         assert await preferred.accept_logon() == (3, True)
-        await second.is_closed.wait()
-        assert third.is_closed.is_set()
+        await second.read_request(messages.STANDBY)
+        await third.is_closed.wait()
 
     run_script(script)
 
@@ -274,9 +295,9 @@ def test_stays_at_worker_after_eviction() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         standby = await cluster.accept_standby("b1")
 
-        cluster.active.send_disconnect(EVICTED)
+        cluster.active.send_disconnect(EVICTED, messages.SESSION_CLOSED)
 
-        assert await (await cluster.accept_connection("a1")).accept_logon() == (2, True)
+        assert await cluster.active.accept_logon() == (2, True)
         assert not standby.is_closed.is_set()
 
     run_script(script)

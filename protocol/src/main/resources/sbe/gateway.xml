@@ -77,6 +77,11 @@
 
   <sbe:message name="Outcomes" id="12" description="protocol.OutcomeBlock entries follow, to the end of the message"/>
 
+  <sbe:message name="SessionClosed" id="21" description="Like Disconnect, but the connection stays open for a Logon or a Standby">
+    <field name="code" id="1" type="uint8" description="Code of protocol.DisconnectCode"/>
+    <data name="reason" id="2" type="text"/>
+  </sbe:message>
+
   <sbe:message name="Disconnect" id="13" description="The last message of a connection that the ingress closes">
     <field name="code" id="1" type="uint8" description="Code of protocol.DisconnectCode"/>
     <data name="reason" id="2" type="text"/>

@@ -2,6 +2,7 @@ package org.bilbrook.transport;
 
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   private long idleTimeoutNs = Long.MAX_VALUE;
   private long connectTimeoutNs = Long.MAX_VALUE;
   private boolean isConnectTimeoutTcpOnly;
+  private Consumer<String> idleHandler = this::reconnect;
 
   private @Nullable Connection connection;
   private boolean isEstablished;
@@ -64,6 +66,11 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   /** Reconnects when no data arrives for {@code idleTimeoutNs}. By default there is no limit. */
   public void setIdleTimeoutNs(long idleTimeoutNs) {
     this.idleTimeoutNs = idleTimeoutNs;
+  }
+
+  /** Replaces the reconnection at the idle timeout. {@code handler} receives the reason. */
+  public void setIdleHandler(Consumer<String> handler) {
+    idleHandler = handler;
   }
 
   /** Counts the idle timeout from now, for a request on a connection that was idle by design. */
@@ -165,7 +172,8 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     if (!timeoutClock.checkExpiry(nowNs, timeoutNs) || connection.isClosed()) {
       return 0;
     }
-    connection.close(
+    Consumer<String> timeoutHandler = isEstablished ? idleHandler : this::reconnect;
+    timeoutHandler.accept(
         (isEstablished ? "no message from " : "no connection to ")
             + address
             + " for "

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a gateway logged on. Besides the active link it keeps a standby link to another node, so
  * that a failover needs no handshake. On request it logs on there while the session continues, and
- * then swaps the links. See journal/gateway-handover.md.
+ * then swaps the links: the old connection becomes the standby. See journal/gateway-handover.md.
  */
 final class IngressConnector {
 
@@ -70,8 +70,6 @@ final class IngressConnector {
     LOGGED_ON,
     /** Logged on and told to leave: logs on as soon as a standby link is ready. */
     MOVING,
-    /** The next attempt uses the same worker, since moving would overload the others. */
-    EVICTED,
     CLOSED
   }
 
@@ -202,14 +200,21 @@ final class IngressConnector {
     return state == State.LOGGED_ON || state == State.MOVING;
   }
 
+  private boolean hasUsableStandby() {
+    return standby.isLogonSent() || standby.isOnStandby();
+  }
+
   private void replaceActiveIngress(String reason) {
-    boolean isKeepingIngress = state == State.EVICTED;
     state = State.CONNECTING;
     recordFailure(active, reason);
-    if (standby.isLogonSent() || (standby.isOnStandby() && !isKeepingIngress)) {
+    if (hasUsableStandby()) {
       dialer.stopDialing(active, standby);
       swapLinks();
-      postponeStandby();
+      if (standby.getConnection() == null) {
+        postponeStandby();
+      } else {
+        sendStandby(standby);
+      }
       if (active.isOnStandby()) {
         sendLogon(active);
       }
@@ -221,7 +226,7 @@ final class IngressConnector {
         sendLogon(active);
       }
     } else {
-      dialer.startDialing(active, !isKeepingIngress, clock.nanoTime() + CONCURRENT_DIAL_DELAY_NS);
+      dialer.startDialing(active, true, clock.nanoTime() + CONCURRENT_DIAL_DELAY_NS);
     }
   }
 
@@ -425,8 +430,8 @@ final class IngressConnector {
       }
       epoch = message.epoch();
       if (link.equals(standby)) {
-        active.disconnect("the session moved to another ingress");
         swapLinks();
+        sendStandby(standby);
       }
       if (dialer.isDialing()) {
         finishDialing();
@@ -464,10 +469,33 @@ final class IngressConnector {
         listener.onRejected(code, reason);
         return;
       }
-      if (link.equals(active) && code == DisconnectCode.EVICTED) {
-        state = State.EVICTED;
-      }
       link.disconnect(reason);
+    }
+
+    @Override
+    public void onSessionClosed(IngressLink link, DisconnectCode code, String reason) {
+      if (!link.equals(active)) {
+        // The move was rejected, and only another request repeats it.
+        state = hasSession() ? State.LOGGED_ON : state;
+        sendStandby(link);
+      } else if (code == DisconnectCode.EVICTED && !standby.isLogonSent()) {
+        // The worker runs again, and moving would overload the others.
+        state = State.CONNECTING;
+        recordFailure(link, reason);
+        sendLogon(link);
+        listener.onSessionLost(lastFailure);
+      } else {
+        onSilence(link, reason);
+      }
+    }
+
+    @Override
+    public void onSilence(IngressLink link, String reason) {
+      if (link.equals(active) && hasUsableStandby()) {
+        leaveActiveIngress(reason);
+      } else {
+        link.disconnect(reason);
+      }
     }
 
     @Override
@@ -487,6 +515,10 @@ final class IngressConnector {
         dialer.recordFailure(link);
         return;
       }
+      leaveActiveIngress(reason);
+    }
+
+    private void leaveActiveIngress(String reason) {
       dueNs = clock.nanoTime();
       boolean isMoving = hasSession() && standby.isLogonSent();
       replaceActiveIngress(reason);

@@ -19,6 +19,7 @@ import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.MoveDecoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesDecoder;
 import org.bilbrook.protocol.sbe.gateway.ReceiptDecoder;
+import org.bilbrook.protocol.sbe.gateway.SessionClosedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEchoEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEncoder;
@@ -68,6 +69,12 @@ final class IngressLink implements ConnectionHandler {
 
     void onDisconnect(IngressLink link, DisconnectCode code, String reason);
 
+    /** The session or logon has ended, and the connection stays open. */
+    void onSessionClosed(IngressLink link, DisconnectCode code, String reason);
+
+    /** The ingress is silent, and the connection is still open. */
+    void onSilence(IngressLink link, String reason);
+
     /** An established connection has closed. */
     void onClosed(IngressLink link, String reason);
   }
@@ -90,6 +97,9 @@ final class IngressLink implements ConnectionHandler {
   private boolean isStandbyAccepted;
   private boolean isLogonSent;
 
+  /** Whether the messages of an abandoned session may still precede StandbyAccepted. */
+  private boolean isLeavingSession;
+
   /** Starts at the first endpoint, and connects only in {@link #doWork}. */
   IngressLink(GatewaySettings settings, Network network, Listener listener) {
     this.settings = settings;
@@ -100,6 +110,7 @@ final class IngressLink implements ConnectionHandler {
             network, getAddress(endpoint), settings.security().apply(endpoint), this);
     link.setRetryDelayNs(MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
     link.setConnectTimeoutNs(COLD_TIMEOUT_NS);
+    link.setIdleHandler(reason -> listener.onSilence(this, reason));
   }
 
   int getEndpointIndex() {
@@ -188,7 +199,12 @@ final class IngressLink implements ConnectionHandler {
     link.send(buffer, 0, logon.limit());
   }
 
+  /** Also ends the session or logon of this connection. */
   void sendStandby(boolean isPreferred) {
+    isLeavingSession = isLogonSent;
+    resetSession();
+    link.setIdleTimeoutNs(COLD_TIMEOUT_NS);
+    link.restartIdleTimer();
     var buffer = new ExpandableArrayBuffer();
     StandbyEncoder standby =
         new StandbyEncoder()
@@ -228,6 +244,10 @@ final class IngressLink implements ConnectionHandler {
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     int templateId = GatewayMessages.readTemplateId(buffer, offset, length);
+    if (isLeavingSession && templateId != StandbyAcceptedDecoder.TEMPLATE_ID) {
+      return;
+    }
+    isLeavingSession = false;
     switch (templateId) {
       case StatusDecoder.TEMPLATE_ID ->
           readStatus(
@@ -269,8 +289,9 @@ final class IngressLink implements ConnectionHandler {
               GatewayMessages.readText(
                   buffer, GatewayMessages.getBodyOffset(buffer, offset), offset + length));
       case MoveDecoder.TEMPLATE_ID -> listener.onMove(this);
-      case DisconnectDecoder.TEMPLATE_ID ->
+      case DisconnectDecoder.TEMPLATE_ID, SessionClosedDecoder.TEMPLATE_ID ->
           readDisconnect(
+              templateId,
               buffer,
               checkBlock(buffer, offset, length, DisconnectDecoder.BLOCK_LENGTH),
               getBodyOffset(buffer, offset),
@@ -281,10 +302,15 @@ final class IngressLink implements ConnectionHandler {
 
   @Override
   public void onClosed(Connection connection, String reason) {
+    isLeavingSession = false;
+    resetSession();
+    listener.onClosed(this, reason);
+  }
+
+  private void resetSession() {
     hasStatus = false;
     isStandbyAccepted = false;
     isLogonSent = false;
-    listener.onClosed(this, reason);
   }
 
   private void readStatus(DirectBuffer buffer, int blockOffset, long receiveTimeNs) {
@@ -298,13 +324,19 @@ final class IngressLink implements ConnectionHandler {
     listener.onStatus(this);
   }
 
-  private void readDisconnect(DirectBuffer buffer, int blockOffset, int reasonOffset, int limit) {
+  /** Also reads SessionClosed, which has the same fields. */
+  private void readDisconnect(int templateId, DirectBuffer buffer, int blockOffset, int reasonOffset, int limit) {
     var message =
         new DisconnectDecoder()
             .wrap(buffer, blockOffset, DisconnectDecoder.BLOCK_LENGTH, SCHEMA_VERSION);
     DisconnectCode code = DisconnectCode.fromCode(message.code());
-    listener.onDisconnect(
-        this, code, code + ": " + GatewayMessages.readText(buffer, reasonOffset, limit));
+    String reason = code + ": " + GatewayMessages.readText(buffer, reasonOffset, limit);
+    if (templateId == SessionClosedDecoder.TEMPLATE_ID && isLogonSent) {
+      resetSession();
+      listener.onSessionClosed(this, code, reason);
+    } else {
+      listener.onDisconnect(this, code, reason);
+    }
   }
 
   private static short encodeFlag(boolean value) {

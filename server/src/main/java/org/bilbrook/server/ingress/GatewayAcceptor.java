@@ -12,6 +12,8 @@ import org.agrona.concurrent.NanoClock;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.LogonDecoder;
+import org.bilbrook.protocol.sbe.gateway.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.bilbrook.server.node.admin.Firm;
@@ -31,6 +33,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final SequencedMap<Connection, Long> anonymousSinceNs = new LinkedHashMap<>();
   private final Int2ObjectHashMap<GatewayLimits> limitsByGatewayId = new Int2ObjectHashMap<>();
 
+  private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private final Supplier<FirmRegistry> registry;
   private final NanoClock clock;
   private final SessionTable sessions;
@@ -60,6 +63,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     this.shedder = shedder;
     this.replies = replies;
     this.monitor = monitor;
+    sessions.setDetachListener(this::awaitNextLogon);
   }
 
   void setHasLeader(boolean value) {
@@ -136,6 +140,17 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     }
   }
 
+  private void awaitNextLogon(GatewaySession session) {
+    anonymousSinceNs.put(session.connection, clock.nanoTime());
+    session.connection.setHandler(new DetachedHandler(session.limits));
+    session.connection.setReadEnabled(true);
+  }
+
+  private boolean hasTemplateId(DirectBuffer buffer, int offset, int length, int templateId) {
+    return length >= GatewayMessages.HEADER_LENGTH
+        && header.wrap(buffer, offset).templateId() == templateId;
+  }
+
   private void acceptLogon(Connection connection, Logon logon, long nowNs) {
     // The last message of the TLS handshake can be delayed together with the logon.
     Long acceptTimeNs = anonymousSinceNs.get(connection);
@@ -163,6 +178,8 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private void acceptStandby(Connection connection, StandbyRequest request, long nowNs) {
     Firm firm = authorizeGateway(connection, request, nowNs);
     if (firm != null) {
+      connection.setHandler(this);
+      connection.setMaxMessageLength(GatewayMessages.MAX_LOGON_LENGTH);
       standbys.add(connection, request, firm, nowNs);
     }
   }
@@ -225,6 +242,31 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     replies.sendDisconnect(connection, code, reason);
   }
 
+  /** Skips the messages that a gateway sent before it learned of the end of its session. */
+  private final class DetachedHandler implements ConnectionHandler {
+    private final GatewayLimits limits;
+
+    DetachedHandler(GatewayLimits limits) {
+      this.limits = limits;
+    }
+
+    @Override
+    public void onMessage(
+        Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      if (hasTemplateId(buffer, offset, length, LogonDecoder.TEMPLATE_ID)
+          || hasTemplateId(buffer, offset, length, StandbyDecoder.TEMPLATE_ID)) {
+        GatewayAcceptor.this.onMessage(connection, buffer, offset, length, receiveTimeNs);
+      } else if (!limits.shortFrames.tryTakeToken(receiveTimeNs)) {
+        rejectConnection(connection, DisconnectCode.THROTTLED, "too many frames without a session");
+      }
+    }
+
+    @Override
+    public void onClosed(Connection connection, String reason) {
+      GatewayAcceptor.this.onClosed(connection, reason);
+    }
+  }
+
   private final class SessionHandler implements ConnectionHandler {
     private final GatewaySession session;
 
@@ -235,6 +277,11 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     @Override
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      if (hasTemplateId(buffer, offset, length, StandbyDecoder.TEMPLATE_ID)) {
+        sessions.detachSession(session, DisconnectCode.UNAVAILABLE, "the client left the session");
+        GatewayAcceptor.this.onMessage(connection, buffer, offset, length, receiveTimeNs);
+        return;
+      }
       frames.onStreamMessage(session, buffer, offset, length, receiveTimeNs);
       // Results are never refused, so a publisher gets backpressure instead.
       if (session.isPublisher() && shedder.shouldPausePublisher(session)) {

@@ -14,6 +14,7 @@ import org.bilbrook.protocol.sbe.gateway.LogonAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.MoveEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
+import org.bilbrook.protocol.sbe.gateway.SessionClosedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusEncoder;
 import org.bilbrook.protocol.sbe.gateway.StoredOutcomesEncoder;
@@ -136,6 +137,16 @@ final class ReplyWriter {
         scratch, 0, new MoveEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder).limit());
   }
 
+  /** Sends the cause, and closes {@code connection} only if its queue is long. */
+  void sendSessionClosed(Connection connection, DisconnectCode code, String reason) {
+    SessionClosedEncoder message =
+        new SessionClosedEncoder()
+            .wrapAndApplyHeader(scratch, 0, headerEncoder)
+            .code((short) code.getCode())
+            .reason(reason);
+    flushOrClose(connection, message.limit(), code + ": " + reason);
+  }
+
   /** Sends the cause and closes {@code connection}. */
   void sendDisconnect(Connection connection, DisconnectCode code, String reason) {
     DisconnectEncoder message =
@@ -143,12 +154,15 @@ final class ReplyWriter {
             .wrapAndApplyHeader(scratch, 0, headerEncoder)
             .code((short) code.getCode())
             .reason(reason);
-    connection.send(scratch, 0, message.limit());
+    flushOrClose(connection, message.limit(), code + ": " + reason);
+    connection.closeAfterFlush(code + ": " + reason);
+  }
+
+  private void flushOrClose(Connection connection, int messageLength, String closeReason) {
+    connection.send(scratch, 0, messageLength);
     connection.flush();
     if (connection.getQueuedBytes() > MAX_DRAINED_BYTES) {
-      connection.close(code + ": " + reason);
-    } else {
-      connection.closeAfterFlush(code + ": " + reason);
+      connection.close(closeReason);
     }
   }
 

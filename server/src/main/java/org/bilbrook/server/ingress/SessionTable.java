@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -65,6 +66,7 @@ final class SessionTable {
   private final Long2ObjectHashMap<GatewaySession> sessionsById = new Long2ObjectHashMap<>();
   private final @Nullable GatewaySession[] establishedByGatewayId =
       new GatewaySession[Limits.MAX_GATEWAY_COUNT];
+  private Consumer<GatewaySession> detachListener = _ -> {};
 
   SessionTable(
       IngressConfig config,
@@ -83,6 +85,11 @@ final class SessionTable {
     this.replies = replies;
     this.leader = leader;
     this.monitor = monitor;
+  }
+
+  /** Sets the callback that takes over the connection of a {@link #detachSession}. */
+  void setDetachListener(Consumer<GatewaySession> listener) {
+    detachListener = listener;
   }
 
   /** Returns the pending and established sessions; closing a session modifies the list. */
@@ -370,6 +377,15 @@ final class SessionTable {
     }
   }
 
+  /** Ends {@code session} and keeps its connection, so that the next logon needs no handshake. */
+  void detachSession(GatewaySession session, DisconnectCode code, String reason) {
+    if (removeSession(session)) {
+      replies.sendOutcomes(session);
+      replies.sendSessionClosed(session.connection, code, reason);
+      detachListener.accept(session);
+    }
+  }
+
   /** Forgets {@code session}; returns false if it was already removed. */
   boolean removeSession(GatewaySession session) {
     if (sessionsById.remove(session.sessionId) == null) {
@@ -460,8 +476,7 @@ final class SessionTable {
               "another client logged on as gateway " + session.gatewayId,
               nowNs);
       case EXCLUDED ->
-          disconnect(
-              session, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others", nowNs);
+          detachSession(session, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");
       case UNCONFIRMED ->
           disconnect(
               session,
@@ -470,16 +485,17 @@ final class SessionTable {
               nowNs);
       case STALE -> {
         // The normal end of a move, so it is neither logged nor counted as an error.
-        removeSession(session);
-        replies.sendDisconnect(
-            session.connection, DisconnectCode.UNAVAILABLE, "the client logged on again");
+        String cause = "the client logged on again";
+        if (session.isEstablished) {
+          detachSession(session, DisconnectCode.UNAVAILABLE, cause);
+        } else {
+          // Only a new connection shows that the client of a delayed logon still runs.
+          removeSession(session);
+          replies.sendDisconnect(session.connection, DisconnectCode.UNAVAILABLE, cause);
+        }
       }
       default ->
-          disconnect(
-              session,
-              DisconnectCode.EVICTED,
-              "the leader evicted this worker, or the handover timed out",
-              nowNs);
+          detachSession(session, DisconnectCode.EVICTED, "the leader evicted this worker");
     }
   }
 }

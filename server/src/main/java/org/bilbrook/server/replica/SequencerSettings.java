@@ -7,7 +7,7 @@ import org.bilbrook.server.node.config.HostSize;
 /**
  * Settings of the leader.
  *
- * @param evictionTimeoutNs how long an ingress worker may close no slot before its sessions are
+ * @param evictionTimeoutNs how long an ingress worker may be silent before its sessions are
  *     closed, so that the market continues without it
  * @param modelIntervalNs the shortest interval between two fits of the clock models
  * @param maxEntriesInFlight how many log entries may be uncommitted; beyond it, slots accumulate
