@@ -1,6 +1,7 @@
 package org.bilbrook.transport;
 
 import java.util.Objects;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,12 @@ public final class Security {
   }
 
   SSLEngine createEngine() {
-    SSLEngine engine = Objects.requireNonNull(material).getContext().createSSLEngine();
+    SSLContext context = Objects.requireNonNull(material).getContext();
+    // A firm's client caches its TLS sessions by node, since all of a node's workers accept them.
+    SSLEngine engine =
+        expectedPeerName == null || isMutual()
+            ? context.createSSLEngine()
+            : context.createSSLEngine(expectedPeerName, 0);
     engine.setUseClientMode(expectedPeerName != null);
     engine.setEnabledProtocols(PROTOCOLS);
     engine.setEnabledCipherSuites(CIPHER_SUITES);
