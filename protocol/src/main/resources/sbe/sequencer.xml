@@ -111,6 +111,7 @@
     <field name="isClockDoubtful" id="2" type="Flag"/>
     <field name="requiredFrameIntervalNs" id="3" type="int32"/>
     <field name="logonState" id="4" type="LogonState"/>
+    <field name="utilization" id="5" type="float" description="The share of its time for which the source would be busy at the longest frame interval"/>
   </sbe:message>
   <sbe:message name="OutcomeQuery" id="13" description="To any replica: forwards a gateway's OutcomeRequest, whose outcomes are released">
     <field name="gatewayId" id="1" type="uint16"/>

@@ -325,7 +325,8 @@ final class IngressLink implements ConnectionHandler {
   }
 
   /** Also reads SessionClosed, which has the same fields. */
-  private void readDisconnect(int templateId, DirectBuffer buffer, int blockOffset, int reasonOffset, int limit) {
+  private void readDisconnect(
+      int templateId, DirectBuffer buffer, int blockOffset, int reasonOffset, int limit) {
     var message =
         new DisconnectDecoder()
             .wrap(buffer, blockOffset, DisconnectDecoder.BLOCK_LENGTH, SCHEMA_VERSION);

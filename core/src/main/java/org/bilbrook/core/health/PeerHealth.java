@@ -63,6 +63,12 @@ public final class PeerHealth {
       isExcluded = false;
     }
 
+    /** Ends an exclusion that its owner rejects, so that it lengthens no later hold-down. */
+    public void revokeExclusion() {
+      clearExclusion();
+      holdDownNs /= 2;
+    }
+
     /** Returns whether the node lagged at the last update. */
     public boolean isLagging() {
       return isLagging;

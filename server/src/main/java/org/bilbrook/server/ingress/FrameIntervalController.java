@@ -37,6 +37,7 @@ final class FrameIntervalController {
   private long requiredIntervalNs;
   private double utilization;
   private double latenessShare;
+  private double minUtilization;
   private boolean isBusy;
   private long busyStartNs;
   private long cycleEndNs;
@@ -68,6 +69,11 @@ final class FrameIntervalController {
     return requiredIntervalNs;
   }
 
+  /** Returns the utilization that would remain if frames were as far apart as they can be. */
+  double getMinUtilization() {
+    return minUtilization;
+  }
+
   /**
    * Derives the required interval from the period since the last call.
    *
@@ -85,6 +91,11 @@ final class FrameIntervalController {
     latenessShare +=
         (Math.min(1, sharedLatenessNs / periodNs) - latenessShare) / SMOOTHING_PERIOD_COUNT;
     double load = framesPerSecond / settings.maxFramesPerSecond();
+    double maxStretch =
+        Math.min(
+            load / MIN_FRAME_RATE_SHARE,
+            (double) FramePacer.MAX_HEARTBEAT_INTERVAL_NS / intervalNs);
+    minUtilization = utilization / Math.max(1, maxStretch);
     if (load > MIN_FRAME_RATE_SHARE) {
       load = Math.max(load, utilization / TARGET_UTILIZATION);
       if (intervalNs < MAX_LATENESS_STRETCH * settings.frameIntervalNs()) {

@@ -285,8 +285,11 @@ public final class IngressWorker implements Agent {
     if (isAdmitted) {
       standbys.recordLeaderContact(leader.getLastMessageTimeNs());
     }
-    boolean isHealthy = isAdmitted && fragments.getBacklogAgeNs(nowNs) < MAX_HEALTHY_BACKLOG_AGE_NS;
-    standbys.requestReturns(isHealthy, marketClock.toMarketTimeNs(nowNs), nowNs);
+    if (leader.mustEvacuate()) {
+      standbys.recordDrain();
+    }
+    boolean hasBacklog = fragments.getBacklogAgeNs(nowNs) >= MAX_HEALTHY_BACKLOG_AGE_NS;
+    standbys.requestReturns(isAdmitted, hasBacklog, marketClock.toMarketTimeNs(nowNs), nowNs);
   }
 
   private void updatePace(List<GatewaySession> openSessions, long nowNs) {
@@ -303,6 +306,7 @@ public final class IngressWorker implements Agent {
         closer.takeSharedLatenessNs(),
         nowNs);
     leader.setRequiredFrameIntervalNs(controller.getRequiredIntervalNs());
+    leader.setUtilization(controller.getMinUtilization());
   }
 
   private void maintainSession(GatewaySession session, long nowNs) {

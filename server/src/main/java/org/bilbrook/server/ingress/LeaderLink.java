@@ -122,6 +122,7 @@ final class LeaderLink {
   private boolean hasHadMarketTime;
   private long marketFrameIntervalNs;
   private long requiredFrameIntervalNs;
+  private double utilization;
   private long observedCommitIndex;
   private long commitHorizonNs;
   private long observedHorizonNs;
@@ -204,6 +205,10 @@ final class LeaderLink {
   /** Returns the market's frame interval, or this worker's own until a leader has set one. */
   long getFrameIntervalNs() {
     return marketFrameIntervalNs > 0 ? marketFrameIntervalNs : requiredFrameIntervalNs;
+  }
+
+  void setUtilization(double value) {
+    utilization = value;
   }
 
   void setLogonState(LogonState state) {
@@ -403,6 +408,7 @@ final class LeaderLink {
             .wrapAndApplyHeader(scratch, 0, headerEncoder)
             .echoNs(status.leaderTimeNs())
             .logonState(logonState)
+            .utilization((float) utilization)
             .requiredFrameIntervalNs((int) requiredFrameIntervalNs)
             .isClockDoubtful(hasHadMarketTime && marketClock.isDoubtful() ? Flag.YES : Flag.NO);
     Objects.requireNonNull(leader).link.send(scratch, 0, report.limit());

@@ -476,7 +476,8 @@ final class SessionTable {
               "another client logged on as gateway " + session.gatewayId,
               nowNs);
       case EXCLUDED ->
-          detachSession(session, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");
+          detachSession(
+              session, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");
       case UNCONFIRMED ->
           disconnect(
               session,
@@ -494,8 +495,7 @@ final class SessionTable {
           replies.sendDisconnect(session.connection, DisconnectCode.UNAVAILABLE, cause);
         }
       }
-      default ->
-          detachSession(session, DisconnectCode.EVICTED, "the leader evicted this worker");
+      default -> detachSession(session, DisconnectCode.EVICTED, "the leader evicted this worker");
     }
   }
 }

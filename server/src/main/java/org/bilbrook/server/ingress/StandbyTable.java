@@ -57,6 +57,8 @@ final class StandbyTable {
   private long returnStartNs;
   private long roundNumber;
   private boolean wasHealthyInRound;
+  private boolean isDrained;
+  private boolean isUndoingDrain;
   private int moveLimit = FIRST_ROUND_MOVE_COUNT;
 
   StandbyTable(ReplyWriter replies, IngressMonitor monitor, IngressSettings settings, long nowNs) {
@@ -133,12 +135,23 @@ final class StandbyTable {
     if (timeNs - leaderContactTimeNs >= minOutageNs) {
       returnStartNs = timeNs + RETURN_DELAY_NS;
       requestedGatewayIds.clear();
+      isUndoingDrain = isDrained;
     }
+    isDrained = false;
     leaderContactTimeNs = timeNs;
   }
 
-  /** Sends the requests of a new round, if {@code isHealthy} held throughout the last one. */
-  void requestReturns(boolean isHealthy, long marketTimeNs, long nowNs) {
+  /** Records that the leader is moving this worker's gateways away. */
+  void recordDrain() {
+    isDrained = true;
+  }
+
+  /**
+   * Sends the requests of a new round, if the worker was admitted and without a backlog throughout
+   * the last one. After a drain, the backlog may be its result, so it delays no return.
+   */
+  void requestReturns(boolean isAdmitted, boolean hasBacklog, long marketTimeNs, long nowNs) {
+    boolean isHealthy = isAdmitted && (isUndoingDrain || !hasBacklog);
     wasHealthyInRound &= isHealthy;
     long currentRoundNumber = marketTimeNs / ROUND_NS;
     if (currentRoundNumber == roundNumber) {

@@ -4,13 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.bilbrook.core.health.PeerHealth;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares the ingresses by the round trip of the leader's status messages, whose replies queue
- * behind the fragments. No firm can lengthen it by holding a window open. See
- * journal/peer-health.md.
+ * behind the fragments. No firm can lengthen it by holding a window open. A slow ingress is drained
+ * only into measured spare capacity, and only while that helps. See journal/peer-health.md and
+ * journal/overload-feedback.md.
  */
 final class IngressHealth {
   private static final Logger LOG = LoggerFactory.getLogger(IngressHealth.class);
@@ -27,10 +29,19 @@ final class IngressHealth {
 
   private static final long USUAL_LOAD_PERIOD_NS = 20_000_000_000L;
 
-  /** Half of the ingresses carry the market's usual load and half as much again. */
+  /** Only a drain can measure a link's capacity. A surge beyond this is presumed to exceed it. */
   private static final double CAPACITY_IN_USUAL_SHARES = 3;
 
   private static final double MIN_CAPACITY_BYTES_PER_NS = 0.001;
+
+  /** The utilization at which a worker's frames start to queue. */
+  private static final double MAX_UTILIZATION = 0.8;
+
+  /** The burst of resent orders that follows a drain is shorter than this. */
+  private static final int REVIEW_TIME_IN_WINDOWS = 4;
+
+  /** For this long, a drain that did not help is not repeated at a similar load. */
+  private static final long FAILED_DRAIN_MEMORY_NS = 60_000_000_000L;
 
   /** The workers of one ingress. */
   private static final class Ingress {
@@ -46,6 +57,19 @@ final class IngressHealth {
 
     boolean isConnected;
     boolean isDrained;
+
+    /** Whether no worker is silent, disconnected or stopping. */
+    boolean isAvailable;
+
+    /** The sum over the workers. */
+    double utilization;
+
+    /** The recent peak of the delay at the start of the drain, which the others must stay below. */
+    long drainDelayNs;
+
+    long unhelpfulNs;
+    double failedDrainBytesPerNs;
+    long sinceFailedDrainNs = FAILED_DRAIN_MEMORY_NS;
 
     Ingress(String name, PeerHealth.Node node) {
       this.name = name;
@@ -64,8 +88,13 @@ final class IngressHealth {
 
     String describeMeasurements() {
       return isConnected
-          ? "%s lags by %d us%s"
-              .formatted(name, delayNs / 1000, isClockDoubtful() ? " and doubts its clock" : "")
+          ? "%s lags by %d us at %d kB/s and a utilization of %d%%%s"
+              .formatted(
+                  name,
+                  delayNs / 1000,
+                  Math.round(bytesPerNs * 1e6),
+                  Math.round(100 * utilization / sources.size()),
+                  isClockDoubtful() ? " and doubts its clock" : "")
           : name + " is disconnected";
     }
   }
@@ -75,6 +104,7 @@ final class IngressHealth {
   private final List<Ingress> ingresses = new ArrayList<>();
   private final long windowNs;
   private double usualBytesPerNs;
+  private double totalBytesPerNs;
   private boolean isAnyExcluded;
   private int doubtfulClockCount;
 
@@ -119,7 +149,7 @@ final class IngressHealth {
                 windowNs / TOLERANCES_PER_EVICTION_TIMEOUT,
                 TOLERANCE_IN_COMMIT_TIMES * usualCommitNs)
             + (isAnyExcluded ? 0 : findSecondHighestPeakNs()));
-    double totalBytesPerNs = 0;
+    totalBytesPerNs = 0;
     boolean isAnyLagging = false;
     for (int index = 0; index < ingresses.size(); index++) {
       isAnyLagging |= measureIngress(ingresses.get(index), elapsedNs) > windowNs / 8;
@@ -130,8 +160,67 @@ final class IngressHealth {
     usualBytesPerNs += (totalBytesPerNs - usualBytesPerNs) * elapsedNs / (periodNs + elapsedNs);
     health.updateNodes(wasLeaderIdle ? elapsedNs : 0);
     for (int index = 0; index < ingresses.size(); index++) {
-      applyExclusion(ingresses.get(index));
+      Ingress ingress = ingresses.get(index);
+      ingress.sinceFailedDrainNs += elapsedNs;
+      String objection =
+          ingress.node.isExcluded() ? reviewDrain(ingress, wasLeaderIdle ? elapsedNs : 0) : null;
+      if (objection != null) {
+        ingress.node.revokeExclusion();
+      }
+      applyExclusion(ingress, objection);
     }
+  }
+
+  /** Returns why {@code ingress} must not be drained, or no longer; or null. */
+  private @Nullable String reviewDrain(Ingress ingress, long elapsedNs) {
+    int workerCount = 0;
+    double utilization = 0;
+    double bytesPerNs = 0;
+    long delayNs = 0;
+    for (int index = 0; index < ingresses.size(); index++) {
+      Ingress other = ingresses.get(index);
+      if (other.isAvailable && !other.node.isExcluded()) {
+        workerCount += other.sources.size();
+        utilization += other.utilization;
+        bytesPerNs += other.bytesPerNs;
+        delayNs = Math.max(delayNs, other.delayNs);
+      }
+    }
+    if (workerCount == 0) {
+      return "no other ingress is available";
+    }
+    if (hasClockFault(ingress)) {
+      ingress.drainDelayNs = Long.MAX_VALUE;
+      return null;
+    }
+    if (!ingress.isDrained && ingress.sources.stream().noneMatch(Source::isAvailable)) {
+      return "it has failed, and is not slow";
+    }
+    if (!ingress.isDrained) {
+      ingress.drainDelayNs = ingress.peakDelayNs;
+      // The first estimate is too high if its host is slow, and the second if the others are idle.
+      double movedUtilization =
+          Math.min(
+              ingress.utilization,
+              utilization * ingress.bytesPerNs / Math.max(Double.MIN_NORMAL, bytesPerNs));
+      boolean hasFailedBefore =
+          ingress.sinceFailedDrainNs < FAILED_DRAIN_MEMORY_NS
+              && totalBytesPerNs >= ingress.failedDrainBytesPerNs / 2;
+      return hasFailedBefore || utilization + movedUtilization > MAX_UTILIZATION * workerCount
+          ? "the others have no spare capacity"
+          : null;
+    }
+    ingress.unhelpfulNs =
+        Math.max(
+            0, ingress.unhelpfulNs + (delayNs > ingress.drainDelayNs ? elapsedNs : -elapsedNs));
+    if (ingress.unhelpfulNs < REVIEW_TIME_IN_WINDOWS * windowNs) {
+      return null;
+    }
+    return "the others now lag by more than its " + ingress.drainDelayNs / 1000 + " us";
+  }
+
+  private boolean hasClockFault(Ingress ingress) {
+    return ingress.isClockDoubtful() && 2 * doubtfulClockCount <= ingresses.size();
   }
 
   /**
@@ -153,6 +242,8 @@ final class IngressHealth {
     long delayNs = -1;
     long receivedLength = 0;
     boolean isPaused = true;
+    ingress.isAvailable = true;
+    ingress.utilization = 0;
     for (int index = 0; index < ingress.sources.size(); index++) {
       Source source = ingress.sources.get(index);
       SourceLink link = source.getOpenLink();
@@ -162,7 +253,9 @@ final class IngressHealth {
             Math.max(
                 delayNs, source.isPaused ? 0 : Math.min(ingress.unpausedNs, link.getRoundTripNs()));
         isPaused &= source.isPaused;
+        ingress.utilization += link.getUtilization();
       }
+      ingress.isAvailable &= source.isAvailable();
       receivedLength += source.receivedLength;
       source.receivedLength = 0;
     }
@@ -174,7 +267,7 @@ final class IngressHealth {
             delayNs, ingress.peakDelayNs - ingress.peakDelayNs * elapsedNs / PEAK_TIME_CONSTANT_NS);
     if (!ingress.isConnected) {
       ingress.node.clearDelay();
-    } else if (ingress.isClockDoubtful() && 2 * doubtfulClockCount <= ingresses.size()) {
+    } else if (hasClockFault(ingress)) {
       ingress.node.setDelayNs(DOUBTFUL_CLOCK_DELAY_NS);
     } else if (isAnyExcluded && !ingress.node.isExcluded() && delayNs < 2 * windowNs) {
       // The lag that taking over gateways causes must not move them again.
@@ -190,14 +283,20 @@ final class IngressHealth {
     return delayNs;
   }
 
-  private void applyExclusion(Ingress ingress) {
+  private void applyExclusion(Ingress ingress, @Nullable String objection) {
     if (ingress.isDrained != ingress.node.isExcluded()) {
       ingress.isDrained = ingress.node.isExcluded();
+      if (!ingress.isDrained && ingress.unhelpfulNs >= windowNs) {
+        ingress.sinceFailedDrainNs = 0;
+        ingress.failedDrainBytesPerNs = totalBytesPerNs;
+      }
+      ingress.unhelpfulNs = 0;
       (ingress.isDrained ? counters.drainCount : counters.readmissionCount).incrementAndGet();
       LOG.warn(
-          "{} ingress {}: {}",
+          "{} ingress {}: {}{}",
           ingress.isDrained ? "Draining" : "Readmitting",
           ingress.name,
+          objection == null ? "" : objection + "; ",
           ingresses.stream().map(Ingress::describeMeasurements).collect(Collectors.joining("; ")));
     }
     for (int index = 0; index < ingress.sources.size(); index++) {

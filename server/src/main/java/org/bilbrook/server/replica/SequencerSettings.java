@@ -7,8 +7,8 @@ import org.bilbrook.server.node.config.HostSize;
 /**
  * Settings of the leader.
  *
- * @param evictionTimeoutNs how long an ingress worker may be silent before its sessions are
- *     closed, so that the market continues without it
+ * @param evictionTimeoutNs how long an ingress worker may be silent before its sessions are closed,
+ *     so that the market continues without it
  * @param modelIntervalNs the shortest interval between two fits of the clock models
  * @param maxEntriesInFlight how many log entries may be uncommitted; beyond it, slots accumulate
  *     into a larger batch. In a backlog an entry covers about 3 ms of orders, so 3 ms times this

@@ -59,6 +59,9 @@ final class Source {
   private boolean isSuspected;
   private boolean isSuspicionReported;
 
+  /** Unlike {@link #isSuspected}, this also holds without a session, as after an eviction. */
+  private boolean isSilent;
+
   /** The first part of the current stall, in which the gateways stay; 0 for an ordinary stall. */
   private long graceNs;
 
@@ -101,7 +104,11 @@ final class Source {
 
   /** Returns whether the source is failing, slow or stopping, so that its gateways must move. */
   boolean isLeaving() {
-    return isSuspected || isLinkClosed() || mustEvacuate();
+    return isExcluded || !isAvailable();
+  }
+
+  boolean isAvailable() {
+    return !isSuspected && !isSilent && !isLinkClosed() && !isDraining();
   }
 
   /** Returns whether the other sources must request this source's gateways to move. */
@@ -148,15 +155,15 @@ final class Source {
   /**
    * Adds time during which the leader was ready for this source's fragments.
    *
-   * @param isAnyResponsive false if no source is responsive. The leader may then be the one
-   *     that is cut off, and an eviction would only refuse orders
+   * @param isAnyResponsive false if no source is responsive. The leader may then be the one that is
+   *     cut off, and an eviction would only refuse orders
    * @param isBacklogExpired whether the pending orders are too old for a handover, so that only
    *     this source's retained fragments can still have them accepted
    */
   void recordWait(
       long waitedNs, long timeoutNs, boolean isAnyResponsive, boolean isBacklogExpired) {
-    sinceFragmentNs += waitedNs;
-
+    sinceFragmentNs = isPaused ? 0 : sinceFragmentNs + waitedNs;
+    isSilent = link != null && !isResponsive(timeoutNs);
     excludedNs = isExcluded && sessionCount > 0 ? excludedNs : 0;
     silentNs = sessionCount == 0 || isPaused ? 0 : silentNs + waitedNs;
     silentNs = isAnyResponsive ? silentNs : Math.min(silentNs, timeoutNs / 2 + 1);
@@ -204,7 +211,8 @@ final class Source {
     long shortTimeoutNs = timeoutNs / SHORT_TIMEOUT_DIVISOR;
     long silenceTimeoutNs = hasConnected ? timeoutNs : NEVER_CONNECTED_TIMEOUT_FACTOR * timeoutNs;
     long extensionNs = sinceDepartureNs > shortTimeoutNs ? 0 : timeoutNs / 2;
-    boolean isOverdue = silentNs > silenceTimeoutNs + extensionNs || disconnectedNs > shortTimeoutNs;
+    boolean isOverdue =
+        silentNs > silenceTimeoutNs + extensionNs || disconnectedNs > shortTimeoutNs;
     return (isOverdue && silentNs > graceNs + shortTimeoutNs)
         || excludedNs > 2 * timeoutNs
         || (disconnectedNs > 0 && isDraining());

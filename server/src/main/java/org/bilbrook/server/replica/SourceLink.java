@@ -50,6 +50,7 @@ final class SourceLink {
   private boolean isClockDoubtful;
   private int unansweredStatusCount;
   private long roundTripNs;
+  private double utilization;
   private int requiredFrameIntervalNs;
 
   SourceLink(Connection connection, MarketClock marketClock) {
@@ -100,6 +101,10 @@ final class SourceLink {
     return Math.max(roundTripNs, (unansweredStatusCount - 1) * STATUS_INTERVAL_NS);
   }
 
+  double getUtilization() {
+    return utilization;
+  }
+
   int getRequiredFrameIntervalNs() {
     return requiredFrameIntervalNs;
   }
@@ -123,6 +128,7 @@ final class SourceLink {
   void onReport(SourceReportDecoder report, long nowNs) {
     unansweredStatusCount--;
     logonState = report.logonState();
+    utilization = report.utilization();
     requiredFrameIntervalNs = report.requiredFrameIntervalNs();
     roundTripNs = nowNs - report.echoNs();
     isClockDoubtful = report.isClockDoubtful() == Flag.YES;

@@ -473,8 +473,8 @@ final class SourceManager {
   }
 
   /**
-   * Evicts the sources that have been silent for too long, ends overdue handovers, and retries
-   * the deferred logons.
+   * Evicts the sources that have been silent for too long, ends overdue handovers, and retries the
+   * deferred logons.
    *
    * @param waitedNs the time since the last call during which the leader was ready for fragments
    * @param hasConnected tells whether a source has ever connected to this replica

@@ -93,8 +93,7 @@ class FeedbackLoopTest {
     fixture.workerNetworks[1].setPaused(true);
     fixture.runMilliseconds(280);
     assertFalse(fixture.workers[0].getStatus().isEvacuating());
-    fixture.workerNetworks[1].setPaused(false);
-    fixture.runMilliseconds(10);
+    fixture.runMilliseconds(500);
 
     assertNull(new RawGateway(fixture).logOn(10).disconnectCode);
   }
@@ -105,7 +104,7 @@ class FeedbackLoopTest {
     List<String> preferredNames = getIngressNames();
     excludeFirstIngress();
 
-    runWithOverloadableSecondIngress(6000);
+    runWithOverloadableSecondIngress(15_000);
     for (int checkCount = 0; checkCount < 50; checkCount++) {
       assertEquals(preferredNames, getIngressNames());
       runWithOverloadableSecondIngress(200);

@@ -88,7 +88,8 @@ final class RawGateway implements ConnectionHandler {
   RawGateway logOn(int gatewayId) {
     this.gatewayId = gatewayId;
     sendMessage(createLogon(gatewayId, fixture.simulation.getRandom().nextLong()));
-    fixture.runUntil(() -> nextGatewaySequence > 0 || disconnectCode != null || connection.isClosed());
+    fixture.runUntil(
+        () -> nextGatewaySequence > 0 || disconnectCode != null || connection.isClosed());
     return this;
   }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
@@ -14,6 +15,8 @@ import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Five ingresses with two workers each. The first one's link to the leader is too slow. */
 class IngressHealthTest {
@@ -24,6 +27,7 @@ class IngressHealthTest {
   private final SequencerCounters counters = new SequencerCounters();
   private final IngressHealth health = new IngressHealth(250 * MILLISECOND_NS, counters);
   private final List<Source> sources = new ArrayList<>();
+  private IntToDoubleFunction utilizations = _ -> 0;
 
   @BeforeEach
   void addSources() {
@@ -57,16 +61,32 @@ class IngressHealthTest {
     assertEquals(SLOW_SOURCE_IDS, getExcludedSourceIds());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.6, 0.6, true", "0.7, 0.7, false", "1, 0.6, true"})
+  void drainsOnlyIntoSpareCapacity(
+      float slowUtilization, float otherUtilization, boolean isDrainExpected) {
+    utilizations =
+        sourceId -> SLOW_SOURCE_IDS.contains(sourceId) ? slowUtilization : otherUtilization;
+    for (int tick = 0; tick < 500; tick++) {
+      sources.forEach(source -> source.receivedLength = 100);
+      runTick(_ -> false);
+    }
+
+    assertEquals(isDrainExpected ? SLOW_SOURCE_IDS : List.of(), getExcludedSourceIds());
+  }
+
   private void runTick(IntPredicate isClockDoubtful) {
     var buffer = new ExpandableArrayBuffer();
     for (Source source : sources) {
       new SourceReportEncoder()
           .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
           .echoNs(0)
+          .utilization((float) utilizations.applyAsDouble(source.sourceId))
           .isClockDoubtful(isClockDoubtful.test(source.sourceId) ? Flag.YES : Flag.NO);
       source.link.onReport(
           new SourceReportDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder()),
           (SLOW_SOURCE_IDS.contains(source.sourceId) ? 400 : 3) * MILLISECOND_NS);
+      source.recordLiveness();
       source.recordWait(2 * MILLISECOND_NS, 250 * MILLISECOND_NS, true, false);
     }
     health.updateSources(2 * MILLISECOND_NS, 5 * MILLISECOND_NS, true);

@@ -217,7 +217,8 @@ public final class LeaderMonitor implements ScheduledAgent {
       warnedTerm = term;
       transferCount.incrementAndGet();
       LOG.warn(
-          "Seeking another leader: {} is slow and has not transferred the leadership; its probes take {} us, and it reports {}",
+          "Seeking another leader: {} is slow and has not transferred the leadership; its probes"
+              + " take {} us, and it reports {}",
           currentLeaderName,
           peers.getDelayNs(currentLeaderName, nowNs) / 1000,
           healthByPeerName.getOrDefault(currentLeaderName, ownHealth).describeDelays(ownHealth));
