@@ -287,6 +287,37 @@ class NioNetworkTest {
   }
 
   @Test
+  void resumesTlsSessionOfFirmWithoutCertificate() {
+    Security security = Security.forClient(CA.createAnonymousMaterial(), "server");
+    int fullLength = measureServerFlightLength(security);
+    InetSocketAddress address = listen(SERVER);
+
+    for (int connectionCount = 0; connectionCount < 2; connectionCount++) {
+      Connection connection = network.connect(address, security, client);
+      waitUntil(connection::isConnected);
+      assertEquals("server", connection.getPeerName());
+      int index = connectionCount;
+      waitUntil(() -> server.connections.size() > index);
+      // The session ticket precedes this message.
+      server.connections.get(index).send(MESSAGE, 0, 3);
+      waitUntil(() -> client.messages.size() > index);
+    }
+
+    int resumedLength = measureServerFlightLength(security);
+    assertTrue(resumedLength < fullLength / 2, resumedLength + " of " + fullLength + " bytes");
+  }
+
+  private static int measureServerFlightLength(Security clientSecurity) {
+    var clientHandshake = new TlsHandshake(clientSecurity);
+    clientHandshake.runStep();
+    var serverHandshake = new TlsHandshake(SERVER);
+    serverHandshake.input.append(clientHandshake.output.getContent());
+    serverHandshake.runStep();
+    assertNull(serverHandshake.getFailure());
+    return serverHandshake.output.getSize();
+  }
+
+  @Test
   void tcpConnectTimeoutSparesHandshakeThatWaitsAtBusyListener() {
     var steps = new ArrayDeque<Runnable>();
     replaceNetwork(
