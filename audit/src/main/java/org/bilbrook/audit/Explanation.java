@@ -3,6 +3,7 @@ package org.bilbrook.audit;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import org.bilbrook.core.ordering.PairProbability;
 import org.bilbrook.protocol.GatewayModel;
 
 /**
@@ -22,6 +23,44 @@ public record Explanation(
     OptionalDouble probabilityFirst,
     double threshold,
     List<Long> cycle) {
+  private static final int RACE_STEP_COUNT = 500;
+
+  /** Far wider than any published distribution. */
+  private static final long MAX_RACE_SPREAD_NS = 1_000_000_000_000L;
+
+  /** A smaller probability mass is a rounding error. */
+  private static final double MIN_RACE_MASS = 1e-12;
+
+  /**
+   * Returns {@link #probabilityFirst} given that both true times are uniform within one interval of
+   * {@code spreadNs}, or empty if the published distributions exclude that. The true gap then has a
+   * triangular prior instead of a flat one.
+   */
+  public OptionalDouble computeRaceProbabilityFirst(long spreadNs) {
+    long limitNs = Math.min(spreadNs, MAX_RACE_SPREAD_NS);
+    double firstMass = integrateTrueGap(limitNs);
+    double totalMass = firstMass + integrateTrueGap(-limitNs);
+    return totalMass < MIN_RACE_MASS
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(firstMass / totalMass);
+  }
+
+  /** Integrates the true gap's density from 0 to {@code endNs}, with a weight from 1 to 0. */
+  private double integrateTrueGap(long endNs) {
+    double mass = 0;
+    double previous = computeProbabilityOfLead(0);
+    for (int step = 1; step <= RACE_STEP_COUNT; step++) {
+      double current = computeProbabilityOfLead(endNs * step / RACE_STEP_COUNT);
+      mass += Math.abs(current - previous) * (1 - (step - 0.5) / RACE_STEP_COUNT);
+      previous = current;
+    }
+    return mass;
+  }
+
+  private double computeProbabilityOfLead(long minLeadNs) {
+    return PairProbability.computeProbabilityFirst(
+        first.entry(), first.getSortKeyNs() + minLeadNs, second.entry(), second.getSortKeyNs());
+  }
 
   /**
    * An order, a publisher's result or a session end as it was logged.

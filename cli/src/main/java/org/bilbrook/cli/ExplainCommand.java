@@ -4,6 +4,8 @@ import static org.bilbrook.cli.TimeRangeOptions.formatTime;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -11,6 +13,7 @@ import org.bilbrook.audit.Explanation;
 import org.bilbrook.audit.Explanation.SequencedRecord;
 import org.bilbrook.audit.OrderExplainer;
 import org.bilbrook.protocol.GatewayModel;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -35,8 +38,20 @@ final class ExplainCommand implements Callable<Integer> {
               + " --record'.")
   private Path source = Path.of("");
 
+  @Option(
+      names = "--race-spread",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "Also print the probability if both orders reacted to one event within this time.")
+  private @Nullable Duration raceSpread;
+
   @Override
   public Integer call() throws IOException {
+    if (raceSpread != null && !raceSpread.isPositive()) {
+      throw new IllegalArgumentException(
+          "--race-spread must be positive, but is " + raceSpread.toNanos() + " ns");
+    }
     CompletenessCheck completeness = CompletenessCheck.awaitMarker(source);
     Explanation explanation =
         RetainedHistory.readHistory(() -> OrderExplainer.explainPair(source, sequenceA, sequenceB));
@@ -56,6 +71,9 @@ final class ExplainCommand implements Callable<Integer> {
                 System.out.printf(
                     "Probability that %d came first: %.4f (threshold %.4f)%n",
                     explanation.first().sequence(), probability, explanation.threshold()));
+    if (raceSpread != null && explanation.probabilityFirst().isPresent()) {
+      printRaceProbability(explanation, raceSpread.toNanos());
+    }
     System.out.printf("Rule %s: %s.%n", explanation.rule(), explanation.rule().getDescription());
     if (!explanation.cycle().isEmpty()) {
       System.out.printf(
@@ -65,6 +83,16 @@ final class ExplainCommand implements Callable<Integer> {
     }
     completeness.checkStoredEnd("the explanation holds, but later orders may be missing");
     return 0;
+  }
+
+  private static void printRaceProbability(Explanation explanation, long spreadNs) {
+    OptionalDouble probability = explanation.computeRaceProbabilityFirst(spreadNs);
+    System.out.printf(
+        "The same in a race within %s: %s%n",
+        formatDuration(spreadNs),
+        probability.isPresent()
+            ? "%.4f".formatted(probability.getAsDouble())
+            : "none, the orders are too far apart for one");
   }
 
   private static void printTimes(Explanation explanation) {
