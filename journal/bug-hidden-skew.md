@@ -1,4 +1,6 @@
-# A skewed path at the usual round trip is taken for clock error (open)
+# A skewed path at the usual round trip is taken for clock error
+
+**A [limit in principle](../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path).** `ClockLimitTest` runs both executions and tests the bound.
 
 Found by an independent model reviewer. `sweep` exempted these markets from its two limits on accuracy, and no document
 said so. The exemption is gone, so `sweep` exits with 1 when it draws such a market and misses a limit.
@@ -33,4 +35,4 @@ It then corrects a doubtful baseline less, and publishes wider tails for it.
 **What remains.** A skew that stays within the reported bound, or without one. A clock that is right behind a skew of 30 µs, and one that is 15 µs out on an even path, then send the same probes and the same true report.
 Leaving both uncorrected would give up corrections on even paths.
 
-**Tests.** `ScenarioSimulationTest.hiddenSkewCausesNoOverconfidence`, and `hiddenSkewLeavesAccurateClocksAsAccurateAsRawStamps`, an expected failure.
+**Tests.** `ScenarioSimulationTest.hiddenSkewCausesNoOverconfidence` and `hiddenSkewKeepsDeclaredBoundsAndFlagsNoClock`.

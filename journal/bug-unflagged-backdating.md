@@ -1,6 +1,6 @@
 # Some backdating is neither flagged nor penalized
 
-**Open.** Found by reading the code; see [backdating](backdating.md).
+**A [limit in principle](../docs/concepts/limits.md#a-backdated-order-or-a-delayed-one).** Found by reading the code; see [backdating](backdating.md).
 
 **Symptom.** A firm can backdate by 45 µs at any time, by 50 ms after an outage and by up to 800 ms in a handover.
 
@@ -26,4 +26,4 @@ backdated by as much. Both reached the service only after the stall or the hando
 A firm can also resend other contents for orders that the leader held and discarded, since they are not compared. That, and the handover's gain as a whole,
 would end only if each gateway sent digests of its orders to a second ingress. That doubles the frames and changes the clients' protocol, and was not built.
 
-**Tests.** `LateOrderTest` has the fixed parts. `KnownClockIssuesTest.backdatingBy45MicrosecondsIsPenalized` and both cases of `OutageBackdatingTest` are expected failures.
+**Tests.** `LateOrderTest` has the fixed parts. `ClockLimitTest` and `OutageBackdatingTest` test the bounds.

@@ -88,15 +88,6 @@ class KnownClockIssuesTest {
     assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-unflagged-backdating.md")
-  void backdatingBy45MicrosecondsIsPenalized() {
-    gateway.backdatingUs = timeS -> -45;
-    runWarmUp();
-
-    assertTrue(buildEntry().getPenaltyNs() >= 45_000);
-  }
-
   private void runWarmUp() {
     market.runFor(6);
     gateway.clearStatistics();

@@ -1,0 +1,120 @@
+package org.bilbrook.core.clock;
+
+import static org.bilbrook.core.clock.SimulatedGateway.createRamp;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The bounds in docs/concepts/limits.md. Each test runs both of the executions that the service
+ * cannot distinguish, among right clocks on even paths.
+ */
+class ClockLimitTest {
+  private static final double DELAY_US = 600;
+
+  /** A stamp's jitter of up to 12 us, and the noise of an estimate from queued probes. */
+  private static final double NOISE_US = 40;
+
+  private final SimulatedMarket market = new SimulatedMarket(3, 2);
+  private final SimulatedGateway gateway = market.addGateway(0, 0, 45, DELAY_US);
+
+  ClockLimitTest() {
+    gateway.isMonotonicDisciplined = true;
+    for (int index = 0; index < 11; index++) {
+      market.addGateway(0, 0, 45, DELAY_US);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "30, 0, -9",
+    "0, 30, -9",
+    "500, 0, -9",
+    "0, 500, -9",
+    "30, 0, 7",
+    "0, 30, 7",
+    "500, 0, 7",
+    "0, 500, 7"
+  })
+  void errorIsAtMostTheSkewOrOffsetThatProbesShow(double skewUs, double offsetUs, double startS) {
+    gateway.uplinkUs = createRamp(DELAY_US, DELAY_US + skewUs, startS, 3);
+    gateway.downlinkUs = createRamp(DELAY_US, DELAY_US - skewUs, startS, 3);
+    gateway.offsetUs = createRamp(0, -offsetUs, startS, 3);
+
+    assertErrorWithinUs(skewUs + offsetUs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {-3000, -1400, -1000, 1000, 1400})
+  void clockThatIsWrongFromLogonErrsByAtMostItsOwnAndItsPeersDelay(double offsetUs) {
+    gateway.offsetUs = timeS -> offsetUs;
+
+    // The peers' brackets and reports confine the firms' time no better.
+    assertErrorWithinUs(DELAY_US + DELAY_US + 45);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void errorBehindOwnQueueIsAtMostTheQueueDelay(boolean isClockDrifting) {
+    DoubleUnaryOperator shiftUs = createRamp(0, 1000, 7, 4);
+    DoubleUnaryOperator skewUs = isClockDrifting ? timeS -> 0 : shiftUs;
+    gateway.uplinkUs = timeS -> DELAY_US + (timeS < 7 ? 0 : 1000 + skewUs.applyAsDouble(timeS));
+    gateway.downlinkUs = timeS -> DELAY_US + (timeS < 7 ? 0 : 1000 - skewUs.applyAsDouble(timeS));
+    gateway.offsetUs = timeS -> isClockDrifting ? -shiftUs.applyAsDouble(timeS) : 0;
+
+    assertErrorWithinUs(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void errorAfterRepairOrFailureIsAtMostTheStep(boolean isRepair) {
+    double skewUs = isRepair ? 0 : 500;
+    gateway.isMonotonicDisciplined = false;
+    gateway.uplinkUs = timeS -> DELAY_US + skewUs;
+    gateway.downlinkUs = timeS -> DELAY_US - skewUs;
+    gateway.offsetUs = timeS -> skewUs + (timeS < 5 ? -500 : 0);
+
+    assertErrorWithinUs(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-500, 500})
+  void onlyFirmOfWorkerErrsByAtMostTheJumpOfItsIngress(long jumpUs) {
+    market.logOn(gateway, 1);
+    runWarmUp();
+    gateway.nodeErrorNs = 1000 * jumpUs;
+
+    assertErrorWithinUs(Math.abs((double) jumpUs));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {45, 60, 80, 100, 1000})
+  void steadyBackdatingGainsAtMostTheToleranceAndTheJitter(double shiftUs) {
+    gateway.frameIntervalUs = 500;
+    gateway.backdatingUs = timeS -> -shiftUs;
+    runWarmUp();
+
+    double gainNs = 1e3 * shiftUs - gateway.estimator.createSummary().backdatingExcessNs();
+    double maxGainNs =
+        BackdatingDetector.TOLERANCE_NS + gateway.estimator.getJitterExtentNs() / 2.0;
+    assertTrue(gainNs <= maxGainNs, "gainNs " + gainNs);
+  }
+
+  private void runWarmUp() {
+    market.runFor(6 - market.getTimeS());
+    gateway.clearStatistics();
+  }
+
+  private void assertErrorWithinUs(double maxErrorUs) {
+    runWarmUp();
+    market.runFor(8);
+
+    assertEquals(0, gateway.violationCount);
+    assertTrue(gateway.statuses.stream().noneMatch(ClockStatus::isBeyondWindow));
+    assertTrue(gateway.maxResidualUs <= maxErrorUs + NOISE_US, "residual " + gateway.maxResidualUs);
+  }
+}
