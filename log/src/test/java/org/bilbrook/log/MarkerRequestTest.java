@@ -39,17 +39,26 @@ class MarkerRequestTest {
     CloseHelper.closeAll(channels);
   }
 
-  @Test
-  void waitsForFollowerWhoseLinkIsTooSlowForLoad() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForFollowerWhoseLinkIsTooSlowForLoad(boolean answerOvertakesAppends)
+      throws IOException {
     startMarkerServer(follower);
     // The load is about 60,000 bytes a second.
-    cluster.simulation.impairLinks(leader.getName(), List.of(follower.getName()), 0, 20_000);
+    List<String> targetHosts = List.of(follower.getName());
+    if (answerOvertakesAppends) {
+      cluster.simulation.limitPortRate(
+          leader.getName(), targetHosts, SimulatedReplica.LOG_PORT, 20_000);
+    } else {
+      cluster.simulation.impairLinks(leader.getName(), targetHosts, 0, 20_000);
+    }
     cluster.runForMs(5000);
     var request = new BackupRequest(follower);
     long initialCommitIndex = cluster.getStatus(follower).commitIndex();
 
     request.assertUnsatisfiedForMs(5000);
 
+    assertEquals(answerOvertakesAppends, request.pollBarrier().hasMarker());
     assertEquals(leader.getName(), cluster.getStatus(follower).leaderName());
     assertTrue(cluster.getStatus(follower).commitIndex() > initialCommitIndex);
     cluster.simulation.endImpairments();
