@@ -18,4 +18,7 @@ block there any more, a thread dump's included. The JVM's errors at its start pr
 
 **Cost.** One blocked thread and three descriptors. It applies only on Linux.
 
+**Measured.** A real relay with standard output on a full pipe exited with 3 in 7 of 7 runs with a heap of 12 or 14 MiB. With 8 MiB or less, the heap is exhausted
+before the node starts, and the JVM still blocks on that error. With 10 MiB it often runs on without the error, whether or not the output is blocked.
+
 **Test.** `OutOfMemoryExitTest.exitsWhileStandardOutputIsBlocked`.
