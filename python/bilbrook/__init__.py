@@ -4,6 +4,7 @@ from bilbrook.batch import Batch, Record
 from bilbrook.credentials import Credentials
 from bilbrook.gateway import Gateway
 from bilbrook.gateway_messages import Acknowledgement, Outcome, Refusal, RefusalReason
+from bilbrook.outcome_receiver import OutcomesExpiredError
 from bilbrook.participant import Delivery, FeedPosition, read_feed
 from bilbrook.relay_session import HistoryChangedError
 from bilbrook.wire import ServiceError
@@ -17,6 +18,7 @@ __all__ = [
     "Gateway",
     "HistoryChangedError",
     "Outcome",
+    "OutcomesExpiredError",
     "Record",
     "Refusal",
     "RefusalReason",

@@ -2,22 +2,25 @@
 
 import asyncio
 import contextlib
+import inspect
 import itertools
 import secrets
 import time
 from collections.abc import Callable
-from typing import Self
+from typing import Self, TypeVar
 
 from bilbrook import gateway_messages as messages
 from bilbrook.confirmation import ConfirmationTracker
 from bilbrook.credentials import Credentials
 from bilbrook.gateway_messages import Order, Outcome
 from bilbrook.ingress_connector import IngressConnector, IngressLink, SessionCallbacks
-from bilbrook.outcome_future import GuardedCallback, OutcomeFuture
+from bilbrook.outcome_receiver import OutcomeReceiver, OutcomesExpiredError
 from bilbrook.wire import UNOBSERVED_BOUND_NS, Message, Prober, ServiceError, SystemClock
 
 _MAX_OUTSTANDING_COUNT = 100_000
 _MIN_FRAME_INTERVAL_NS = 250_000
+
+_T = TypeVar("_T")
 
 
 class Gateway:
@@ -27,12 +30,13 @@ class Gateway:
     milliseconds for a gateway, so orders are refused as late if other code blocks the event loop.
 
     `gateway_id` defaults to the firm's first. `reported_bound_ns` is the largest error of this
-    host's clock, if known. `on_missed_outcome` receives the outcomes that an earlier process of
-    this gateway did not confirm, and those whose future was cancelled.
+    host's clock, if known.
 
-    An outcome is confirmed after its future's callbacks have run and the awaiting task has resumed,
-    also through `gather` or `wait`. If a callback raises, the gateway stops, and its next client
-    receives the unconfirmed outcomes.
+    `on_outcome` receives every outcome in gateway sequence, before its future is resolved. It
+    starts at `outcomes_from`, or else at the first outcome that an earlier client did not confirm.
+    `on_missed_outcome` receives only those without a future, or with a cancelled one.
+    `on_outcomes_expired` receives the gateway sequence numbers whose outcomes retention has
+    deleted; without it, they raise `OutcomesExpiredError`. If a callback raises, the gateway stops.
     """
 
     def __init__(
@@ -44,7 +48,10 @@ class Gateway:
         is_publisher: bool = False,
         receipt: str = "",
         logon_timeout_s: float | None = 30,
-        on_missed_outcome: Callable[[Outcome], None] = lambda _: None,
+        outcomes_from: int | None = None,
+        on_outcome: Callable[[Outcome], None] | None = None,
+        on_missed_outcome: Callable[[Outcome], None] | None = None,
+        on_outcomes_expired: Callable[[range], None] | None = None,
     ) -> None:
         if not credentials.gateway_ids or not credentials.ingresses:
             raise ValueError(f"firm {credentials.firm} has no gateway or no ingress endpoint")
@@ -56,18 +63,25 @@ class Gateway:
             raise ValueError(
                 f"receipt has {len(receipt)} characters, above {messages.MAX_RECEIPT_LENGTH}"
             )
+        if outcomes_from is not None and outcomes_from < 1:
+            raise ValueError(f"outcomes_from must be at least 1, but is {outcomes_from}")
+        for callback in (on_outcome, on_missed_outcome, on_outcomes_expired):
+            if inspect.iscoroutinefunction(callback):
+                raise TypeError(f"the callback {callback!r} must not be a coroutine function")
         self._credentials = credentials
         self._gateway_id = gateway_id
         self._is_publisher = is_publisher
         self._logon_timeout_s = logon_timeout_s
-        self._on_missed_outcome = GuardedCallback(on_missed_outcome, self._stop_on_failure)
+        self._outcomes_from = outcomes_from
+        self._on_outcome = on_outcome
+        self._on_missed_outcome = on_missed_outcome
+        self._on_outcomes_expired = on_outcomes_expired
         callbacks = SessionCallbacks(
             self._encode_logon,
             self._encode_standby,
             self._start_session,
             self._end_session,
             self._process_outcomes,
-            self._handle_throttling,
         )
         self._clock = SystemClock()
         self._connector = IngressConnector(
@@ -80,17 +94,17 @@ class Gateway:
         self._connector.receipt = receipt
         self._logon_attempts = itertools.count(1)
         self._instance_id = secrets.randbits(63)
-        self._outstanding: dict[int, tuple[Order, OutcomeFuture]] = {}
+        self._outstanding: dict[int, tuple[Order, asyncio.Future[Outcome]]] = {}
         self._next_sequence = 0
-        self._delivered_sequence = 0
-        self._confirmation = ConfirmationTracker(0, 1, self._outstanding)
+        self._confirmation = ConfirmationTracker(0, is_automatic=True)
+        self._receiver = self._create_receiver(1)
         self._epoch = 0
         self._link: IngressLink | None = None
         self._sender: asyncio.Task[None] | None = None
         self._first_unsent_sequence = 0
         self._frame_time_ns = 0
         self._frame_step_count: int | None = None
-        self._has_logged_on = asyncio.Event()
+        self._has_progress = asyncio.Event()
         self._has_unsent_orders = asyncio.Event()
         self._error: Exception | None = ServiceError("the gateway has not been entered")
         self._callback_error: ServiceError | None = None
@@ -99,6 +113,11 @@ class Gateway:
     def clock_status(self) -> int:
         """The service's latest status of this clock, as numbered in the gateway protocol."""
         return self._link.clock_status if self._link else 0
+
+    @property
+    def next_gateway_sequence(self) -> int:
+        """The gateway sequence number of the next submitted order."""
+        return self._next_sequence
 
     @property
     def epoch(self) -> int:
@@ -119,16 +138,10 @@ class Gateway:
         self._instance_id = secrets.randbits(63)
         self._next_sequence = self._epoch = 0
         # An event belongs to the first event loop that waits for it.
-        self._has_logged_on, self._has_unsent_orders = asyncio.Event(), asyncio.Event()
+        self._has_progress, self._has_unsent_orders = asyncio.Event(), asyncio.Event()
         self._task = asyncio.create_task(self._run_connector())
         try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._logon_timeout_s):
-                    await self._has_logged_on.wait()
-            if self._next_sequence == 0:
-                raise self._error or TimeoutError(
-                    f"no logon within {self._logon_timeout_s} s: {self._connector.last_failure}"
-                )
+            await self._wait_until_ready()
         except BaseException as error:
             await self.__aexit__(type(error))
             raise
@@ -141,7 +154,10 @@ class Gateway:
             raise self._callback_error
 
     def submit(self, payload: bytes) -> asyncio.Future[Outcome]:
-        """Stamps and queues an order. Raises asyncio.QueueFull while too many are outstanding."""
+        """Stamps and queues an order.
+
+        Raises asyncio.QueueFull while too many orders are outstanding or unconfirmed.
+        """
         if self._error is not None:
             raise self._error
         if len(payload) > messages.MAX_PAYLOAD_LENGTH:
@@ -150,7 +166,12 @@ class Gateway:
             )
         if len(self._outstanding) >= _MAX_OUTSTANDING_COUNT:
             raise asyncio.QueueFull(f"{_MAX_OUTSTANDING_COUNT} orders have no outcome yet")
-        future = OutcomeFuture(self._stop_on_failure, self._report_missed_outcome)
+        if self._has_reached_sequence_limit():
+            raise asyncio.QueueFull(
+                f"firm {self._credentials.firm} has too many unconfirmed outcomes; this gateway has"
+                f" confirmed {self._confirmation.confirmed_sequence} of {self._next_sequence - 1}"
+            )
+        future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         stamp_ns, _ = self._clock.read_times_ns()
         order = Order(stamp_ns, bytes(payload), self._clock.step_count)
         self._outstanding[self._next_sequence] = (order, future)
@@ -161,10 +182,53 @@ class Gateway:
             self.flush()
         return future
 
+    def confirm_outcomes(self, gateway_sequence: int) -> None:
+        """Lets the service free the outcomes up to and including `gateway_sequence`.
+
+        The first call ends the automatic confirmation, which is as late as the service allows. To
+        end it from the start, pass 0 before the gateway is entered.
+        """
+        if not 0 <= gateway_sequence < self._receiver.next_sequence:
+            raise ValueError(
+                f"gateway_sequence must be in [0, {self._receiver.next_sequence}), which have"
+                f" outcomes, but is {gateway_sequence}"
+            )
+        self._confirmation.confirm_outcomes(gateway_sequence)
+
     def flush(self) -> None:
         """Sends the queued orders now. Call it before code that blocks the event loop."""
         if self._sender and self._link and self._has_unsent_orders.is_set():
             self._send_frame(self._link)
+
+    async def _wait_until_ready(self) -> None:
+        """`logon_timeout_s` applies to the logon, and then to each message with outcomes."""
+        while self._error is None and not self._is_ready():
+            self._has_progress.clear()
+            try:
+                async with asyncio.timeout(self._logon_timeout_s):
+                    await self._has_progress.wait()
+            except TimeoutError:
+                awaited = "outcome of an earlier client" if self._next_sequence else "logon"
+                raise TimeoutError(
+                    f"no {awaited} within {self._logon_timeout_s} s: {self._connector.last_failure}"
+                ) from None
+        if self._error is not None:
+            raise self._error
+
+    def _is_ready(self) -> bool:
+        """Returns whether earlier clients' outcomes are delivered, and no longer limit `submit`."""
+        return self._receiver.next_sequence == self._next_sequence and not (
+            self._has_reached_sequence_limit()
+            and self._confirmation.will_confirm(self._next_sequence - 1)
+        )
+
+    def _has_reached_sequence_limit(self) -> bool:
+        return self._link is not None and self._next_sequence >= self._link.sequence_limit
+
+    def _create_receiver(self, first_sequence: int) -> OutcomeReceiver:
+        return OutcomeReceiver(
+            first_sequence, self._confirmation, self._deliver_outcome, self._report_expiry
+        )
 
     async def _run_connector(self) -> None:
         try:
@@ -196,35 +260,38 @@ class Gateway:
     def _start_session(self, link: IngressLink, message: Message) -> None:
         if self._error is not None:
             return
-        self._first_unsent_sequence = self._accept_logon(*message.unpack_fields("qqq"))
+        next_sequence, first_unconfirmed_sequence, epoch = message.unpack_fields("qqq")
+        self._accept_logon(next_sequence, first_unconfirmed_sequence, epoch)
+        self._receiver.start_session(link.connection, first_unconfirmed_sequence)
+        self._first_unsent_sequence = next_sequence
         self._link = link
         self._frame_step_count = None
         self._sender = asyncio.create_task(self._send_frames(link))
 
-    def _accept_logon(self, next_sequence: int, first_unconfirmed_sequence: int, epoch: int) -> int:
-        """Returns the first order to send."""
+    def _accept_logon(self, next_sequence: int, first_unconfirmed: int, epoch: int) -> None:
         if self._next_sequence == 0:
+            first_sequence = self._outcomes_from or first_unconfirmed
+            if first_sequence > next_sequence:
+                raise ServiceError(
+                    f"outcomes_from is {first_sequence}, but the next order is {next_sequence}"
+                )
             self._next_sequence = next_sequence
-            self._delivered_sequence = first_unconfirmed_sequence - 1
             self._confirmation = ConfirmationTracker(
-                self._delivered_sequence, next_sequence, self._outstanding
+                first_sequence - 1, is_automatic=self._confirmation.is_automatic
             )
+            self._receiver = self._create_receiver(first_sequence)
             self._epoch = epoch
-            self._has_logged_on.set()
+            self._has_progress.set()
         elif epoch != self._epoch:
             raise ServiceError(
                 f"the log was restored: its epoch is {epoch}, expected {self._epoch}"
             )
-        elif not (
-            first_unconfirmed_sequence - 1 <= self._delivered_sequence
-            and self._delivered_sequence < next_sequence <= self._next_sequence
-        ):
+        elif not self._receiver.next_sequence <= next_sequence <= self._next_sequence:
             raise ServiceError(
-                f"the service expects order {next_sequence} and has the outcomes from"
-                f" {first_unconfirmed_sequence} on, but orders up to"
-                f" {self._delivered_sequence} have outcomes and the next is {self._next_sequence}"
+                f"the service expects order {next_sequence}, but the orders below"
+                f" {self._receiver.next_sequence} have outcomes and the next is"
+                f" {self._next_sequence}"
             )
-        return next_sequence
 
     def _end_session(self) -> None:
         if self._sender:
@@ -253,46 +320,43 @@ class Gateway:
     async def _send_frames(self, link: IngressLink) -> None:
         while True:
             self._send_frame(link)
-            self._confirmation.schedule_confirmation(self._delivered_sequence)
+            self._confirmation.schedule_confirmation(link.allowance_bytes)
+            if self._is_ready():
+                self._has_progress.set()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(link.frame_interval_s):
                     await self._has_unsent_orders.wait()
 
     def _process_outcomes(self, message: Message) -> None:
-        for outcome in messages.decode_outcomes(message.data):
-            if outcome.gateway_sequence > self._delivered_sequence and self._error is None:
-                self._deliver_outcome(outcome)
-        self._confirmation.schedule_confirmation(self._delivered_sequence)
-
-    def _handle_throttling(self) -> None:
-        """Above the quota, the orders up to a barrier get no outcome before a confirmation."""
-        self._confirmation.confirm_outcomes(self._delivered_sequence)
+        if self._error is None and self._link:
+            self._receiver.process_message(self._link.connection, message)
+            self._confirmation.schedule_confirmation(self._link.allowance_bytes)
+            self._has_progress.set()
 
     def _deliver_outcome(self, outcome: Outcome) -> None:
-        if not self._delivered_sequence + 1 == outcome.gateway_sequence < self._next_sequence:
-            raise ServiceError(
-                f"the outcome of order {outcome.gateway_sequence} does not continue the outstanding"
-                f" orders [{self._delivered_sequence + 1}, {self._next_sequence})"
-            )
-        self._delivered_sequence = outcome.gateway_sequence
+        if outcome.gateway_sequence >= self._next_sequence:
+            raise ServiceError(f"order {outcome.gateway_sequence} has an outcome but was not sent")
+        self._run_callback(self._on_outcome, outcome)
         _, future = self._outstanding.pop(outcome.gateway_sequence, (None, None))
         if future is None or future.cancelled():
-            self._report_missed_outcome(outcome)
+            self._run_callback(self._on_missed_outcome, outcome)
         else:
             future.set_result(outcome)
-            self._confirmation.add_resolved_future(outcome.gateway_sequence, future)
 
-    def _report_missed_outcome(self, outcome: Outcome) -> None:
-        # The guard has stopped the client with the exception as the cause.
-        with contextlib.suppress(Exception):
-            self._on_missed_outcome(outcome)
+    def _report_expiry(self, sequences: range) -> None:
+        if self._on_outcomes_expired is None:
+            raise OutcomesExpiredError(sequences)
+        self._run_callback(self._on_outcomes_expired, sequences)
 
-    def _stop_on_failure(self, cause: BaseException) -> None:
-        if self._error is None:
-            error = ServiceError(f"an outcome callback failed: {cause!r}")
-            error.__cause__ = cause
-            self._callback_error = error
-            self._stop_client(error)
+    def _run_callback(self, callback: Callable[[_T], None] | None, argument: _T) -> None:
+        """Converts an exception, which the connector could take for a failure of the connection."""
+        try:
+            if callback is not None:
+                callback(argument)
+        except (Exception, asyncio.CancelledError) as cause:
+            self._callback_error = ServiceError(f"an outcome callback failed: {cause!r}")
+            self._stop_client(self._callback_error)
+            raise self._callback_error from cause
 
     def _stop_client(self, error: Exception) -> None:
         self._end_session()
@@ -301,7 +365,7 @@ class Gateway:
 
     def _fail_outstanding(self, error: Exception) -> None:
         self._error = self._error or error
-        self._has_logged_on.set()
+        self._has_progress.set()
         for _, future in self._outstanding.values():
             if not future.cancelled():
                 future.set_exception(self._error)

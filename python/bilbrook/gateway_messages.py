@@ -14,9 +14,9 @@ LOGON, FRAME, STANDBY, STANDBY_ECHO = 1, 2, 3, 9
 LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT, STANDBY_ACCEPTED, MOVE = 10, 11, 12, 13, 14, 15
 RECEIPT = 18
 SESSION_CLOSED = 21
+OUTCOME_REQUEST, STORED_OUTCOMES = 4, 17
 FATAL_DISCONNECT_CODES = frozenset({1, 2, 3, 4, 9})
 EVICTED_DISCONNECT_CODE = 8
-THROTTLED_DISCONNECT_CODE = 7
 MAX_PAYLOAD_LENGTH = 1024
 MAX_RECEIPT_LENGTH = 512
 
@@ -59,6 +59,26 @@ class Refusal:
 Outcome = Acknowledgement | Refusal
 
 
+class OutcomeBlock(NamedTuple):
+    """The outcomes of the orders in `sequences`. `indexes` are empty for refusals."""
+
+    sequences: range
+    reason: int
+    base_sequence: int
+    declared_bound_ns: int
+    indexes: tuple[int, ...]
+
+    @property
+    def encoded_length(self) -> int:
+        return _OUTCOME_BLOCK.size + 2 * len(self.indexes)
+
+    def get_outcome(self, gateway_sequence: int) -> Outcome:
+        if self.reason:
+            return Refusal(gateway_sequence, RefusalReason(self.reason))
+        sequence = self.base_sequence + self.indexes[gateway_sequence - self.sequences.start]
+        return Acknowledgement(gateway_sequence, sequence, self.declared_bound_ns)
+
+
 class Order(NamedTuple):
     stamp_ns: int
     payload: bytes
@@ -71,6 +91,10 @@ def _encode_message(template_id: int, block: bytes, data: bytes) -> bytes:
 
 def encode_standby_echo(market_time_ns: int, receive_time_ns: int) -> bytes:
     return _encode_message(STANDBY_ECHO, struct.pack("<qq", market_time_ns, receive_time_ns), b"")
+
+
+def encode_outcome_request(first_sequence: int, end_sequence: int) -> bytes:
+    return _encode_message(OUTCOME_REQUEST, struct.pack("<qq", first_sequence, end_sequence), b"")
 
 
 def encode_logon(
@@ -136,7 +160,7 @@ def encode_frames(
     return bytes(frames + finish_frame(is_watermark=True))
 
 
-def decode_outcomes(blocks: bytes) -> Iterator[Outcome]:
+def decode_outcome_blocks(blocks: bytes) -> Iterator[OutcomeBlock]:
     offset = 0
     while offset < len(blocks):
         _, reason, count, first, _, base, bound_ns = unpack_checked(
@@ -147,9 +171,6 @@ def decode_outcomes(blocks: bytes) -> Iterator[Outcome]:
             raise ServiceError(
                 f"an outcome block has count {count}, first order {first}, reason {reason}"
             )
-        if reason:
-            yield from (Refusal(first + i, RefusalReason(reason)) for i in range(count))
-        else:
-            for i, index in enumerate(unpack_checked(f"<{count}H", blocks, offset)):
-                yield Acknowledgement(first + i, base + index, bound_ns)
-            offset += 2 * count
+        indexes = () if reason else unpack_checked(f"<{count}H", blocks, offset)
+        offset += 2 * len(indexes)
+        yield OutcomeBlock(range(first, first + count), reason, base, bound_ns, indexes)

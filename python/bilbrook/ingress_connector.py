@@ -44,6 +44,8 @@ class IngressLink:
         self.silence_timeout_s = _FIRST_REPLY_TIMEOUT_S
         self.frame_interval_s = 0.001
         self.clock_status = 0
+        self.sequence_limit = math.inf
+        self.allowance_bytes = 0
         self.standby_since_s: float | None = None
         self.is_staggered = False
         self.is_connected = False
@@ -61,7 +63,6 @@ class SessionCallbacks(NamedTuple):
     start_session: Callable[[IngressLink, Message], None]
     end_session: Callable[[], None]
     process_outcomes: Callable[[Message], None]
-    handle_throttling: Callable[[], None]
 
 
 class IngressConnector:
@@ -164,11 +165,12 @@ class IngressConnector:
                 market_time_ns, interval_ns, _, timeout_ms, link.clock_status = (
                     message.unpack_fields("qiiiB")
                 )
+                link.sequence_limit, link.allowance_bytes = message.unpack_fields("41xqi")
                 link.prober.record_timestamp(market_time_ns, message.receive_time_ns)
                 link.frame_interval_s, link.silence_timeout_s = interval_ns / 1e9, timeout_ms / 1e3
             case messages.LOGON_ACCEPTED:
                 self._accept_logon(link, message)
-            case messages.OUTCOMES if link.is_logged_on:
+            case messages.OUTCOMES | messages.STORED_OUTCOMES if link.is_logged_on:
                 self._callbacks.process_outcomes(message)
             case messages.STANDBY_ACCEPTED if not link.is_logon_sent:
                 (market_time_ns,) = message.unpack_fields("q")
@@ -186,8 +188,6 @@ class IngressConnector:
                 self._handle_closed_session(link, message)
             case messages.DISCONNECT:
                 (code,) = message.unpack_fields("B")
-                if link.is_logged_on and code == messages.THROTTLED_DISCONNECT_CODE:
-                    self._callbacks.handle_throttling()
                 is_fatal = link.is_logon_sent and code in messages.FATAL_DISCONNECT_CODES
                 raise (ServiceError if is_fatal else ConnectionError)(message.decode_text())
 
@@ -292,9 +292,7 @@ class IngressConnector:
             self._repeat_attempt(failed)
             self._log_on_with_connected_attempt()
         else:
-            self._start_dialing(
-                failed.endpoint_index, _CONCURRENT_DIAL_DELAY_S, has_failed=True
-            )
+            self._start_dialing(failed.endpoint_index, _CONCURRENT_DIAL_DELAY_S, has_failed=True)
 
     def _start_dialing(self, endpoint_index: int, delay_s: float, *, has_failed: bool) -> None:
         """Tries one node at once, and the others after `delay_s` or the first failure."""

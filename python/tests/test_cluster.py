@@ -126,6 +126,36 @@ def test_sends_orders_while_caller_blocks_event_loop(cluster: Cluster) -> None:
     run_test(check())
 
 
+def test_next_client_receives_recent_outcomes_unasked(cluster: Cluster) -> None:
+    async def check() -> None:
+        async with Gateway(cluster.credentials) as gateway:
+            expected = [await asyncio.wait_for(gateway.submit(b"recent"), 60) for _ in range(20)]
+        received: list[Outcome] = []
+        async with Gateway(cluster.credentials, on_missed_outcome=received.append):
+            assert received[-20:] == expected
+
+    run_test(check())
+
+
+def test_reads_confirmed_outcomes_from_log(cluster: Cluster) -> None:
+    async def check() -> None:
+        gateway = Gateway(
+            cluster.credentials,
+            on_outcome=lambda outcome: gateway.confirm_outcomes(outcome.gateway_sequence),
+        )
+        async with gateway:
+            first = gateway.next_gateway_sequence
+            expected = [await gateway.submit(b"confirmed") for _ in range(50)]
+        unconfirmed: list[Outcome] = []
+        async with Gateway(cluster.credentials, on_outcome=unconfirmed.append):
+            assert unconfirmed == expected[-1:]
+        stored: list[Outcome] = []
+        async with Gateway(cluster.credentials, outcomes_from=first, on_outcome=stored.append):
+            assert stored == expected
+
+    run_test(check())
+
+
 def test_reports_wrong_token_and_position_beyond_end(cluster: Cluster) -> None:
     async def check() -> None:
         wrong = dataclasses.replace(cluster.credentials, token="wrong")

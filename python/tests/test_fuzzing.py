@@ -52,9 +52,10 @@ def read_batch_vector() -> bytes:
 
 def test_decodes_mutated_outcomes() -> None:
     def decode_outcomes(data: bytes) -> None:
-        outcomes = messages.decode_outcomes(
+        blocks = messages.decode_outcome_blocks(
             decode_message(messages.SCHEMA_ID, data, messages.SCHEMA_VERSION).data
         )
+        outcomes = (block.get_outcome(each) for block in blocks for each in block.sequences)
         # One refusal block can cover 2**31 orders.
         collections.deque(itertools.islice(outcomes, 100))
 

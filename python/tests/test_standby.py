@@ -324,7 +324,7 @@ def test_rejects_outcome_that_skips_an_order() -> None:
         cluster.active.send_acknowledgement(2, 70)
 
         for outcome in outcomes:
-            with pytest.raises(ServiceError, match=r"order 2 does not continue .* \[1, 3\)"):
+            with pytest.raises(ServiceError, match="outcomes continue at order 2, expected 1"):
                 await outcome
 
     run_script(script)

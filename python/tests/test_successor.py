@@ -1,89 +1,135 @@
-"""A client confirms the outcomes of its predecessor while its own orders have none."""
+"""A client receives the outcomes of its predecessors, from the session and from the log."""
 
 import asyncio
+import contextlib
 import struct
 from collections.abc import Awaitable, Callable
-from functools import partial
 from unittest import mock
 
 import pytest
-from test_confirmation import read_confirmation_after_delivery, run_script_in_virtual_time
+from test_confirmation import CREDENTIALS, send_status
 from test_standby import ScriptedCluster, ScriptedConnection
+from test_timeouts import VirtualTimeSelector
 
-from bilbrook import Gateway, ServiceError
+from bilbrook import Gateway, OutcomesExpiredError, ServiceError, ingress_connector
 from bilbrook import gateway_messages as messages
-from bilbrook.wire import decode_message
 
-FIRST_OWN_SEQUENCE = 4
-
-
-async def accept_successor_logon(connection: ScriptedConnection) -> tuple[int, bool]:
-    """Announces the outcomes from 1 on, and returns the logon's attempt and isReconnect."""
-    request = await connection.read_request(messages.LOGON)
-    _, attempt, _, is_reconnect = request.unpack_fields("qqH?")
-    connection.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", FIRST_OWN_SEQUENCE, 1, 1))
-    return attempt, is_reconnect
+FIRST_UNCONFIRMED_SEQUENCE = 8
+FIRST_OWN_SEQUENCE = 9
 
 
-def run_successor_script(
-    script: Callable[[ScriptedCluster], Awaitable[None]], on_missed_outcome: mock.Mock
-) -> None:
-    with (
-        mock.patch.object(ScriptedConnection, "accept_logon", accept_successor_logon),
-        mock.patch("test_standby.Gateway", partial(Gateway, on_missed_outcome=on_missed_outcome)),
-    ):
-        run_script_in_virtual_time(script)
+def enter_gateway(script: Callable[[ScriptedCluster], Awaitable[None]], **options: object) -> None:
+    """Enters a gateway and submits an order, while `script` acts as the ingress."""
+
+    async def run_client() -> None:
+        cluster = ScriptedCluster()
+        with mock.patch.object(ingress_connector.Connection, "open", cluster.open_connection):
+            ingress = asyncio.create_task(script(cluster))
+            try:
+                async with Gateway(CREDENTIALS, **options) as gateway:
+                    gateway.submit(b"order").cancel()
+            finally:
+                await asyncio.wait_for(ingress, 10)
+
+    VirtualTimeSelector().run_coroutine(run_client())
 
 
-def test_confirms_outcomes_of_predecessor_if_throttled_message_is_lost() -> None:
-    on_missed_outcome = mock.Mock()
+async def accept_logon(cluster: ScriptedCluster) -> ScriptedConnection:
+    connection = await cluster.accept_connection("a1")
+    await connection.read_request(messages.LOGON)
+    block = struct.pack("<qqq", FIRST_OWN_SEQUENCE, FIRST_UNCONFIRMED_SEQUENCE, 1)
+    connection.send_reply(messages.LOGON_ACCEPTED, block)
+    connection.send_acknowledgement(FIRST_UNCONFIRMED_SEQUENCE, 70)
+    return connection
+
+
+async def read_requested_range(connection: ScriptedConnection) -> tuple[int, int]:
+    while (request := await connection._requests.get()).template_id != messages.OUTCOME_REQUEST:
+        pass
+    return request.unpack_fields("qq")
+
+
+def send_stored_refusals(connection: ScriptedConnection, first: int, sequences: range) -> None:
+    block = struct.pack("<HHiqqqi", 0, 1, len(sequences), sequences.start, 0, 0, 0)
+    connection.send_reply(
+        messages.STORED_OUTCOMES, struct.pack("<q", first), block if sequences else b""
+    )
+
+
+def test_delivers_stored_outcomes_first_and_once_across_reconnection() -> None:
+    received = []
 
     async def script(cluster: ScriptedCluster) -> None:
-        cluster.gateway.submit(b"order")
-        cluster.active.send_acknowledgement(1, 71)
-        cluster.active.send_acknowledgement(2, 72)
-        cluster.active.raise_error(ConnectionResetError())
-        cluster.active = await cluster.accept_connection("b1")
-        await asyncio.sleep(0.001)
-        await cluster.active.accept_logon()
+        connection = await accept_logon(cluster)
+        for sequences in (range(0), range(1, 5)):
+            assert await read_requested_range(connection) == (3, 8)
+            await asyncio.sleep(20)
+            send_stored_refusals(connection, 3, sequences)
+        connection.raise_error(ConnectionResetError())
+        connection = await accept_logon(cluster)
+        assert await read_requested_range(connection) == (5, 8)
+        send_stored_refusals(connection, 5, range(5, 8))
 
-        frame = await cluster.active.read_request(messages.FRAME)
-
-        assert on_missed_outcome.call_count == 2
-        assert frame.unpack_fields("qq") == (FIRST_OWN_SEQUENCE, 2)
-
-    run_successor_script(script, on_missed_outcome)
+    enter_gateway(script, outcomes_from=3, on_outcome=received.append)
+    assert [outcome.gateway_sequence for outcome in received] == [3, 4, 5, 6, 7, 8]
 
 
-def test_confirms_no_own_outcome_of_incomplete_basket_with_those_of_predecessor() -> None:
+async def report_expiry(cluster: ScriptedCluster) -> None:
+    send_stored_refusals(await accept_logon(cluster), 6, range(6, 8))
+
+
+def test_raises_for_expired_outcomes() -> None:
+    with pytest.raises(OutcomesExpiredError, match="orders 2 to 5"):
+        enter_gateway(report_expiry, outcomes_from=2)
+
+
+def test_continues_after_expired_outcomes_with_callback() -> None:
+    events = []
+    enter_gateway(
+        report_expiry,
+        outcomes_from=2,
+        on_outcome=lambda outcome: events.append(outcome.gateway_sequence),
+        on_outcomes_expired=events.append,
+    )
+    assert events == [range(2, 6), 6, 7, 8]
+
+
+def test_rejects_outcomes_from_beyond_next_order() -> None:
+    with pytest.raises(ServiceError, match="outcomes_from is 10, but the next order is 9"):
+        enter_gateway(accept_logon, outcomes_from=10)
+
+
+def test_times_out_without_stored_outcomes() -> None:
+    with pytest.raises(TimeoutError, match="no outcome of an earlier client within 1 s"):
+        enter_gateway(accept_logon, outcomes_from=1, logon_timeout_s=1)
+
+
+def test_can_submit_once_entered_although_predecessor_exhausted_quota() -> None:
     async def script(cluster: ScriptedCluster) -> None:
-        futures = [cluster.gateway.submit(b"order") for _ in range(2)]
-        asyncio.gather(*(asyncio.shield(future) for future in futures), return_exceptions=True)
-        blocks = (
-            struct.pack("<HHiqqqiH", 0, 0, 1, sequence, 0, 70 + sequence, 1000, 0)
-            for sequence in range(1, FIRST_OWN_SEQUENCE + 1)
-        )
-        cluster.active.send_reply(messages.OUTCOMES, data=b"".join(blocks))
+        connection = await accept_logon(cluster)
+        send_status(connection, sequence_limit=FIRST_OWN_SEQUENCE)
+        while (await connection.read_request(messages.FRAME)).unpack_fields("qq") != (9, 8):
+            pass
+        send_status(connection, sequence_limit=FIRST_OWN_SEQUENCE + 1)
 
-        assert await read_confirmation_after_delivery(cluster) == FIRST_OWN_SEQUENCE - 1
-
-    run_successor_script(script, mock.Mock())
+    enter_gateway(script)
 
 
-def test_confirms_no_outcome_of_predecessor_if_callback_raises() -> None:
+@pytest.mark.parametrize("callback_name", ["on_outcome", "on_missed_outcome"])
+def test_confirms_no_outcome_whose_callback_raises(callback_name: str) -> None:
     confirmed_sequences = set()
 
-    def record_confirmation(framed_message: bytes) -> None:
-        frame = decode_message(messages.SCHEMA_ID, framed_message[4:], messages.SCHEMA_VERSION)
-        confirmed_sequences.add(frame.unpack_fields("qq")[1])
-
     async def script(cluster: ScriptedCluster) -> None:
-        with mock.patch.object(cluster.active, "send", record_confirmation):
-            cluster.gateway.submit(b"order").add_done_callback(asyncio.Future.exception)
-            cluster.gateway.flush()
-            cluster.active.send_acknowledgement(1, 71)
-            await asyncio.sleep(0.1)
+        connection = await cluster.accept_connection("a1")
+        await connection.read_request(messages.LOGON)
+        connection.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 2, 1, 1))
+        await asyncio.sleep(0.01)
+        connection.send_acknowledgement(1, 70)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(1):
+                while frame := await connection.read_request(messages.FRAME):
+                    confirmed_sequences.add(frame.unpack_fields("qq")[1])
 
-    with pytest.raises(ServiceError, match="callback failed"):
-        run_successor_script(script, mock.Mock(side_effect=OSError("full")))
+    with pytest.raises(ServiceError, match=r"callback failed: OSError\('full'\)"):
+        enter_gateway(script, **{callback_name: mock.Mock(side_effect=OSError("full"))})
     assert confirmed_sequences == {0}

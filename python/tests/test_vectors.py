@@ -52,7 +52,9 @@ def test_decodes_outcomes() -> None:
         messages.SCHEMA_ID, read_vector("gateway", "Outcomes")[4:], messages.SCHEMA_VERSION
     )
 
-    assert list(messages.decode_outcomes(message.data)) == [
+    blocks = messages.decode_outcome_blocks(message.data)
+
+    assert [block.get_outcome(each) for block in blocks for each in block.sequences] == [
         Acknowledgement(1, 100, 40_000),
         Acknowledgement(2, 103, 40_000),
         Refusal(3, RefusalReason.WINDOW_CLOSED),

@@ -72,7 +72,8 @@
     <field name="nextGatewaySequence" id="20" type="int64" description="The first order that this session has not received"/>
     <field name="datagramNumber" id="21" type="int64" description="The highest one received, or 0"/>
     <field name="lostDatagramCount" id="22" type="int32" description="Lower numbers that were skipped"/>
-    <field name="gatewaySequenceLimit" id="23" type="int64" description="The client may send the orders below this number. Confirmations raise it"/>
+    <field name="gatewaySequenceLimit" id="23" type="int64" description="The client may take new orders below this number. Confirmations raise it"/>
+    <field name="unconfirmedAllowanceBytes" id="30" type="int32" description="The outcomes that the client may leave unconfirmed by choice"/>
   </sbe:message>
 
   <sbe:message name="Outcomes" id="12" description="protocol.OutcomeBlock entries follow, to the end of the message"/>

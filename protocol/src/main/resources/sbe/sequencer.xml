@@ -24,7 +24,6 @@
       <validValue name="STALE" description="The same client instance made a later attempt">1</validValue>
       <validValue name="EVICTED" description="The source was evicted; the client logs on again">2</validValue>
       <validValue name="EXCLUDED" description="The source is slow; the client logs on elsewhere">3</validValue>
-      <validValue name="UNCONFIRMED" description="The firm has too many unconfirmed outcomes; the client logs on again and confirms them">4</validValue>
     </enum>
     <enum name="HandoverCause" encodingType="uint8">
       <validValue name="NONE" description="A publisher, whose results have no window">0</validValue>
@@ -171,6 +170,9 @@
   </sbe:message>
   <sbe:message name="MarketFitUpdate" id="25">
     <data name="fit" id="1" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="LimitedGateways" id="35" description="From the leader: the gateways of the firms that exceed their quota of unconfirmed outcomes. Every 10 ms while there are any, and once afterwards. SourceAccepted empties the set">
+    <data name="gatewayIds" id="1" type="bytes" description="A bit set, least significant bit first"/>
   </sbe:message>
   <sbe:message name="OutcomeReply" id="27" description="Answers an OutcomeQuery with a prefix of its range. Outcome blocks follow, to the end of the message">
     <field name="gatewayId" id="1" type="uint16"/>

@@ -68,6 +68,20 @@ class CommandOutputTest {
   }
 
   @Test
+  void submitPrintsConfirmedOutcomesFromNamedSequence() throws Exception {
+    String credentials = addPublisher("stored");
+    Process first = createSubmit(credentials, 500).start();
+    List<String> expectedLines = first.inputReader().lines().skip(6).toList();
+    assertEquals(0, first.waitFor());
+
+    Process second = createSubmit(credentials, 0, "--outcomes-from=7").start();
+
+    assertEquals(expectedLines, second.inputReader().lines().toList());
+    assertEquals(0, second.waitFor());
+    assertError("next order is 501", createSubmit(credentials, 0, "--outcomes-from=502").start());
+  }
+
+  @Test
   void tailFailsIfOutputCannotBeWritten() throws Exception {
     String credentials = addPublisher("reader");
     assertEquals(0, createSubmit(credentials, 1).start().waitFor());

@@ -17,5 +17,8 @@ public final class Limits {
   /** Largest log entry, in bytes. */
   public static final int MAX_ENTRY_LENGTH = 4 * 1024 * 1024;
 
+  /** The unconfirmed orders that a gateway may have while its firm exceeds its outcome quota. */
+  public static final int LIMITED_UNCONFIRMED_ORDER_COUNT = 256;
+
   private Limits() {}
 }

@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * does not have. It allocates nothing per order and is not thread-safe.
  */
 public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
-  /** Result of {@code submit} while {@link GatewaySettings#maxBufferedBytes()} are in use. */
+  /**
+   * Result of {@code submit} while {@link GatewaySettings#maxBufferedBytes()} are in use, or the
+   * gateway has too many unconfirmed outcomes.
+   */
   public static final long BACKPRESSURE = -1;
 
   /** Result of {@code submit} before the first logon, which supplies the sequence number. */
@@ -51,6 +54,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   private ClockStatus clockStatus = ClockStatus.COLD;
   private boolean hasLoggedOn;
+  private long sequenceLimit = Long.MAX_VALUE;
   private volatile boolean isCloseRequested;
 
   /**
@@ -103,7 +107,8 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     }
     long gatewaySequence = orders.getNextSequence();
     boolean isFirstUnsent = !orders.hasUnsentOrders();
-    if (!orders.appendOrder(stampNs, payload, offset, length)) {
+    if ((gatewaySequence >= sequenceLimit && !orders.isOverflowAllowed())
+        || !orders.appendOrder(stampNs, payload, offset, length)) {
       return BACKPRESSURE;
     }
     if (state != GatewayState.LOGGED_ON) {
@@ -229,7 +234,12 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     return orders.hasUnsentOrders() || (connection != null && connection.getQueuedBytes() > 0);
   }
 
-  /** See {@link OrderBuffer#allowOverflow}. */
+  /** Returns the first gateway sequence number that the service does not allow yet. */
+  long getSequenceLimit() {
+    return sequenceLimit;
+  }
+
+  /** See {@link OrderBuffer#allowOverflow}. The caller also applies {@link #getSequenceLimit}. */
   void allowBufferOverflow() {
     orders.allowOverflow();
   }
@@ -314,6 +324,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   }
 
   private void applyStatus(StatusDecoder message, long receiveTimeNs) {
+    sequenceLimit = message.gatewaySequenceLimit();
     sender.applyReceipt(message, receiveTimeNs);
     sampler.recordServiceTime(message.marketTimeNs(), receiveTimeNs);
     sender.setIntervals(message.frameIntervalNs(), message.lingerNs(), receiveTimeNs);

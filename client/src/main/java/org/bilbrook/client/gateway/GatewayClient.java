@@ -28,8 +28,8 @@ import org.bilbrook.transport.ScheduledAgent;
  */
 public final class GatewayClient implements AutoCloseable {
   /**
-   * Result of {@code submit} while the client could not send the order in time. The order was not
-   * accepted.
+   * Result of {@code submit} while the client could not send the order in time, or the gateway has
+   * too many unconfirmed outcomes. The order was not accepted.
    */
   public static final long BACKPRESSURE = EmbeddedGatewayClient.BACKPRESSURE;
 
@@ -56,6 +56,9 @@ public final class GatewayClient implements AutoCloseable {
 
   /** Orders are accepted while the handoff's offered length is below this. */
   private volatile long maxOfferedLength = Long.MAX_VALUE;
+
+  /** Orders are accepted below this gateway sequence number. */
+  private volatile long sequenceLimit = Long.MAX_VALUE;
 
   // Guarded by submitLock.
   private final UnsafeBuffer arrayView = new UnsafeBuffer();
@@ -284,7 +287,7 @@ public final class GatewayClient implements AutoCloseable {
     EmbeddedGatewayClient.checkPayloadLength(length);
     payload.boundsCheck(offset, length);
     checkRunning();
-    return handoff.getOfferedLength() < maxOfferedLength;
+    return handoff.getOfferedLength() < maxOfferedLength && nextSequence < sequenceLimit;
   }
 
   /** The caller holds {@code submitLock}. */
@@ -372,6 +375,9 @@ public final class GatewayClient implements AutoCloseable {
       long maxLength = client.hasBufferOverflowed() ? 0 : sendableLength;
       if (maxOfferedLength != maxLength) {
         maxOfferedLength = maxLength;
+      }
+      if (sequenceLimit != client.getSequenceLimit()) {
+        sequenceLimit = client.getSequenceLimit();
       }
     }
 

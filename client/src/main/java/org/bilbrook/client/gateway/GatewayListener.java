@@ -62,8 +62,8 @@ public interface GatewayListener {
 
   /**
    * Returns the highest gateway sequence number whose outcome the client may confirm. A listener
-   * that stores outcomes on another thread returns the last one that is stored. The ingress closes
-   * the connection if an outcome stays unconfirmed for 5 s; the client then logs on again.
+   * that stores outcomes on another thread returns the last one that is stored. While the firm has
+   * too many unconfirmed outcomes, {@code submit} signals backpressure.
    */
   default long getConfirmationLimit() {
     return Long.MAX_VALUE;

@@ -61,6 +61,10 @@ final class OrderBuffer {
     isOverflowAllowed = true;
   }
 
+  boolean isOverflowAllowed() {
+    return isOverflowAllowed;
+  }
+
   boolean hasOverflowed() {
     return chunkCount > maxChunkCount;
   }

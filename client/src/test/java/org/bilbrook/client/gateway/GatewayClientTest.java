@@ -48,6 +48,15 @@ class GatewayClientTest implements GatewayListener {
   }
 
   @Test
+  void signalsBackpressureAtSequenceLimit() throws Exception {
+    ingress.sequenceLimit = 2;
+    try (var client = connectClient()) {
+      assertEquals(1, client.submit(new byte[1]));
+      assertEquals(GatewayClient.BACKPRESSURE, client.submit(new byte[1]));
+    }
+  }
+
+  @Test
   void sendsEveryAcceptedOrderWhenBufferFills() throws Exception {
     try (var client = connectClient()) {
       long sequence;

@@ -14,12 +14,16 @@ import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
+import org.bilbrook.protocol.sbe.gateway.StatusEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 
 /** Accepts every logon as that of a new gateway, and records the positions in its frames. */
 final class ScriptedIngress implements ConnectionHandler {
   boolean isRefusingOrders;
+
+  /** If positive, a status with this limit follows each logon. */
+  long sequenceLimit;
 
   /** The refusals wait until there are this many, and are then sent in one message. */
   int minRefusalCount = 1;
@@ -45,6 +49,15 @@ final class ScriptedIngress implements ConnectionHandler {
               .epoch(1)
               .datagramToken(0);
       connection.send(message, 0, reply.limit());
+      if (sequenceLimit > 0) {
+        StatusEncoder status =
+            new StatusEncoder()
+                .wrapAndApplyHeader(new UnsafeBuffer(new byte[128]), 0, new MessageHeaderEncoder())
+                .frameIntervalNs(1_000_000)
+                .silenceTimeoutMs(Integer.MAX_VALUE)
+                .gatewaySequenceLimit(sequenceLimit);
+        connection.send(status.buffer(), 0, status.limit());
+      }
     } else if (templateId == StandbyDecoder.TEMPLATE_ID) {
       StandbyAcceptedEncoder reply =
           new StandbyAcceptedEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());

@@ -105,11 +105,6 @@ final class GatewaySession {
   /** The last confirmation that the current leader was sent because no run followed it. */
   long reportedConfirmationSequence;
 
-  /** The gateway must confirm the outcomes below this by {@link #confirmationDueTimeNs}. */
-  long requiredConfirmationSequence;
-
-  long confirmationDueTimeNs;
-
   GatewaySession(
       Connection connection,
       Logon logon,

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
@@ -54,6 +55,7 @@ public final class IngressWorker implements Agent {
   private final NanoClock clock;
   private final MarketClock marketClock;
   private final FragmentQueue fragments = new FragmentQueue();
+  private final ConfirmationLimits confirmationLimits = new ConfirmationLimits();
   private final IngressMonitor monitor;
   private final SlotCloser closer;
   private final CatchUpTracker catchUp;
@@ -102,7 +104,7 @@ public final class IngressWorker implements Agent {
     shedder = new LoadShedder(fragments, maxRetainedBytes, maxWaitNs, nowNs);
     controller = new FrameIntervalController(config.settings(), nowNs);
     pacer = new FramePacer(config.settings(), nowNs);
-    replies = new ReplyWriter(marketClock, pacer, config.settings());
+    replies = new ReplyWriter(marketClock, pacer, confirmationLimits, config.settings());
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, marketClock, maxWindowNs);
     clocks = new WorkerClocks(config.sourceId(), config.clockSettings());
@@ -231,6 +233,7 @@ public final class IngressWorker implements Agent {
       registry = latestRegistry;
       sessions.applyRegistry(registry, nowNs);
       standbys.applyRegistry(registry);
+      confirmationLimits.applyRegistry(registry);
     }
     String unavailableReason = findUnavailableReason(nowNs);
     if (unavailableReason != null) {
@@ -247,8 +250,7 @@ public final class IngressWorker implements Agent {
     leader.setLogonState(acceptor.pollLogonState(listener.hasHandshakeWork()));
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
-    sessions.closeExpiredSessions(
-        drainTimeNs, MAINTENANCE_INTERVAL_NS, fragments.getBacklogAgeNs(nowNs));
+    sessions.closeExpiredSessions(drainTimeNs, MAINTENANCE_INTERVAL_NS);
     sessions.limitQueuedBytes();
     outcomeQueries.retryQueries(nowNs);
     List<GatewaySession> openSessions = sessions.getSessions();
@@ -355,6 +357,7 @@ public final class IngressWorker implements Agent {
 
     @Override
     public void onSourceAccepted(Map<Long, Integer> gatewayIdsBySession) {
+      confirmationLimits.setLimitedGateways(new BitSet());
       fragments.rewindFragments();
       if (fragments.getRetainedBytes() > 0) {
         catchUp.recordOutage(clock.nanoTime());
@@ -391,6 +394,11 @@ public final class IngressWorker implements Agent {
         monitor.recordReply();
       }
       dueSessions.clear();
+    }
+
+    @Override
+    public void onLimitedGateways(BitSet gatewayIds) {
+      confirmationLimits.setLimitedGateways(gatewayIds);
     }
 
     @Override

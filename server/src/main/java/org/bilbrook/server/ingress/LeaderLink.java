@@ -3,6 +3,7 @@ package org.bilbrook.server.ingress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
+import org.bilbrook.protocol.sbe.sequencer.LimitedGatewaysDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonState;
@@ -88,6 +90,9 @@ final class LeaderLink {
         long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs);
 
     void onMarketFit(MarketFit fit);
+
+    /** The firms of exactly these gateways exceed their quota of unconfirmed outcomes. */
+    void onLimitedGateways(BitSet gatewayIds);
 
     /** Any replica can send this. Its outcome blocks end at {@code limit}. */
     void onOutcomeReply(OutcomeReplyDecoder reply, int limit, long nowNs);
@@ -444,6 +449,13 @@ final class LeaderLink {
       case SessionClosedDecoder.TEMPLATE_ID -> {
         var message = new SessionClosedDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);
         listener.onSessionClosed(message.sessionId(), message.reason(), nowNs);
+      }
+      case LimitedGatewaysDecoder.TEMPLATE_ID -> {
+        var message =
+            new LimitedGatewaysDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);
+        byte[] gatewayIds = new byte[message.gatewayIdsLength()];
+        message.getGatewayIds(gatewayIds, 0, gatewayIds.length);
+        listener.onLimitedGateways(BitSet.valueOf(gatewayIds));
       }
       case MarketFitUpdateDecoder.TEMPLATE_ID -> {
         var fit = new UnsafeBuffer();

@@ -43,12 +43,18 @@ final class ReplyWriter {
   private final ExpandableArrayBuffer outcomesHeader = new ExpandableArrayBuffer();
   private final MarketClock marketClock;
   private final FramePacer pacer;
+  private final ConfirmationLimits confirmationLimits;
   private final int silenceTimeoutMs;
   private @Nullable RandomGenerator keySource;
 
-  ReplyWriter(MarketClock marketClock, FramePacer pacer, IngressSettings settings) {
+  ReplyWriter(
+      MarketClock marketClock,
+      FramePacer pacer,
+      ConfirmationLimits confirmationLimits,
+      IngressSettings settings) {
     this.marketClock = marketClock;
     this.pacer = pacer;
+    this.confirmationLimits = confirmationLimits;
     silenceTimeoutMs = (int) NANOSECONDS.toMillis(settings.silenceTimeoutNs());
     new OutcomesEncoder().wrapAndApplyHeader(outcomesHeader, 0, headerEncoder);
   }
@@ -194,7 +200,8 @@ final class ReplyWriter {
         .nextGatewaySequence(session.nextGatewaySequence)
         .datagramNumber(session.datagrams == null ? 0 : session.datagrams.lastNumber)
         .lostDatagramCount(session.datagrams == null ? 0 : session.datagrams.lostCount)
-        .gatewaySequenceLimit(Long.MAX_VALUE)
+        .gatewaySequenceLimit(confirmationLimits.getSequenceLimit(session))
+        .unconfirmedAllowanceBytes(confirmationLimits.getAllowanceBytes(session))
         .marketTimeNs(marketClock.getTimeNs());
   }
 }

@@ -27,10 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The life cycle of a worker's sessions: pending, established through the log, and closed. */
 final class SessionTable {
-  /** An older backlog suspends the timeout for confirmations. */
-  private static final long MIN_OUTAGE_NS = SECONDS.toNanos(1);
-
-  /** For a frame, and for the confirmation of an outcome. */
+  /** For a frame. */
   private static final long GATEWAY_TIMEOUT_NS = SECONDS.toNanos(5);
 
   /** For the log's answer to a logon. Longer than a restart of all replicas. */
@@ -227,7 +224,6 @@ final class SessionTable {
       session.handover.markSettled();
     }
     session.lastFrameTimeNs = nowNs;
-    session.confirmationDueTimeNs = nowNs;
     session.pace.busyEndNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
     session.summaryDueTimeNs = nowNs + config.random().nextLong(FrameProcessor.SUMMARY_INTERVAL_NS);
     var summary = new UnsafeBuffer();
@@ -316,9 +312,8 @@ final class SessionTable {
    *
    * @param drainTimeNs every message that arrived before this time has been processed
    * @param checkIntervalNs the shortest time between two calls
-   * @param backlogAgeNs how long this worker's oldest order has waited for its outcome
    */
-  void closeExpiredSessions(long drainTimeNs, long checkIntervalNs, long backlogAgeNs) {
+  void closeExpiredSessions(long drainTimeNs, long checkIntervalNs) {
     for (int index = sessions.size() - 1; index >= 0; index--) {
       GatewaySession session = sessions.get(index);
       if (session.handover.checkExpiry(checkIntervalNs)) {
@@ -333,18 +328,12 @@ final class SessionTable {
       long silenceNs = drainTimeNs - session.lastFrameTimeNs;
       if (session.isReadPaused) {
         session.lastFrameTimeNs = drainTimeNs;
-        session.confirmationDueTimeNs = drainTimeNs + GATEWAY_TIMEOUT_NS;
       } else if (!session.isEstablished) {
         if (silenceNs > PENDING_TIMEOUT_NS) {
           disconnect(session, DisconnectCode.UNAVAILABLE, "the logon was not logged", drainTimeNs);
         }
       } else if (silenceNs > GATEWAY_TIMEOUT_NS) {
         disconnectAfterTimeout(session, "sent no frame", drainTimeNs);
-      } else if (backlogAgeNs > MIN_OUTAGE_NS) {
-        // A client may confirm a basket only once it has all of its outcomes.
-        session.confirmationDueTimeNs = drainTimeNs + GATEWAY_TIMEOUT_NS;
-      } else if (drainTimeNs - session.confirmationDueTimeNs >= 0) {
-        checkConfirmation(session, drainTimeNs);
       }
     }
   }
@@ -447,21 +436,6 @@ final class SessionTable {
     }
   }
 
-  /**
-   * Unconfirmed outcomes occupy memory on every replica, so a gateway must confirm at least one in
-   * each interval. The rest may still be in transit, and the leader's quota bounds their memory.
-   */
-  private void checkConfirmation(GatewaySession session, long nowNs) {
-    if (session.confirmedGatewaySequence + 1 < session.requiredConfirmationSequence) {
-      disconnectAfterTimeout(session, "did not confirm its outcomes", nowNs);
-    } else {
-      long firstUnconfirmedSequence = session.confirmedGatewaySequence + 1;
-      session.requiredConfirmationSequence =
-          Math.min(session.nextOutcomeSequence, firstUnconfirmedSequence + 1);
-      session.confirmationDueTimeNs = nowNs + GATEWAY_TIMEOUT_NS;
-    }
-  }
-
   private void disconnectAfterTimeout(GatewaySession session, String cause, long nowNs) {
     String reason = "the gateway " + cause + " for " + NANOSECONDS.toSeconds(GATEWAY_TIMEOUT_NS);
     disconnect(session, DisconnectCode.TIMEOUT, reason + " s", nowNs);
@@ -478,12 +452,6 @@ final class SessionTable {
       case EXCLUDED ->
           detachSession(
               session, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");
-      case UNCONFIRMED ->
-          disconnect(
-              session,
-              DisconnectCode.THROTTLED,
-              "firm " + session.firm.name() + " has too many unconfirmed outcomes",
-              nowNs);
       case STALE -> {
         // The normal end of a move, so it is neither logged nor counted as an error.
         String cause = "the client logged on again";

@@ -215,6 +215,7 @@ final class Leadership {
     }
     if (nowNs - lastStatusNs >= SourceLink.STATUS_INTERVAL_NS) {
       lastStatusNs = nowNs;
+      dispatcher.sendLimitedGateways();
       sources.sendStatuses(nowNs);
     }
     byte[] fit = fits.pollFit(nowNs);

@@ -22,6 +22,7 @@ final class OutcomeDispatcher {
   private final long inheritedBatchNumber;
   private final OutcomeQueue unsent = new OutcomeQueue();
   private final BitSet rewoundGatewayIds = new BitSet();
+  private final BitSet limitedGatewayIds = new BitSet();
   private final Map<Integer, LongConsumer> preambles = new HashMap<>();
   private final Int2ObjectHashMap<OutcomeResend> resendsByGateway = new Int2ObjectHashMap<>();
   private final BlockConsumer liveSender = this::sendLiveBlock;
@@ -75,14 +76,27 @@ final class OutcomeDispatcher {
     }
   }
 
-  /** Runs {@code action} once no outcome of the gateway waits to be resent. */
-  void runAfterResend(int gatewayId, Runnable action) {
-    OutcomeResend resend = resendsByGateway.get(gatewayId);
-    if (resend == null) {
-      action.run();
-    } else {
-      resend.addEndAction(action);
+  /** Tells the sources which gateways get a sequence limit. */
+  void sendLimitedGateways() {
+    boolean wasEmpty = limitedGatewayIds.isEmpty();
+    getQuota().findLimitedGateways(limitedGatewayIds);
+    if (wasEmpty && limitedGatewayIds.isEmpty()) {
+      return;
     }
+    byte[] encodedIds = limitedGatewayIds.toByteArray();
+    for (Source source : sessions.getSources()) {
+      SourceLink link = source.getOpenLink();
+      if (link != null) {
+        link.sendLimitedGateways(encodedIds);
+      }
+    }
+  }
+
+  /** Returns the gateway sequence number that the leader must confirm for a gateway, or 0. */
+  long findForcedConfirmation(int gatewayId, long unconfirmedCount) {
+    return getQuota().mustEvictOutcomes(gatewayId, unconfirmedCount)
+        ? store.getNextGatewaySequence(gatewayId) - 1
+        : 0;
   }
 
   /** Divides one step equally among the unfinished resends. */
@@ -95,19 +109,14 @@ final class OutcomeDispatcher {
 
   private void removeDrainedResends() {
     for (var resends = resendsByGateway.values().iterator(); resends.hasNext(); ) {
-      OutcomeResend resend = resends.next();
-      if (resend.isDrained()) {
+      if (resends.next().isDrained()) {
         resends.remove();
-        resend.runEndActions();
       }
     }
   }
 
   private void restartResend(int gatewayId) {
-    OutcomeResend previous = resendsByGateway.remove(gatewayId);
-    if (previous != null) {
-      previous.runEndActions();
-    }
+    resendsByGateway.remove(gatewayId);
     Source source = sessions.getSourceOf(gatewayId);
     if (source != null && source.link != null) {
       resendsByGateway.put(gatewayId, new OutcomeResend(source.link));

@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.agrona.collections.MutableLong;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OutcomeBlock;
@@ -8,13 +9,11 @@ import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 
 /**
- * Bounds the memory of unconfirmed outcomes, by telling the leader whose orders not to take. See
- * journal/bug-dropped-outcomes.md.
+ * Bounds the memory of unconfirmed outcomes. Beyond its quota a firm's gateways get a sequence
+ * limit, and beyond twice that the leader confirms for those that ignore it. See
+ * journal/confirmation-limit.md.
  */
 final class OutcomeQuota {
-  /** Beyond its firm's quota, a gateway's run may follow at most this many unconfirmed orders. */
-  static final int MAX_UNCONFIRMED_ORDER_COUNT = 256;
-
   // A firm's quota is a quarter of the free part of the total, which is 8 MiB if it is alone.
   private static final long TOTAL_LENGTH = 40 << 20;
   private static final int FREE_LENGTH_DIVISOR = 4;
@@ -95,12 +94,31 @@ final class OutcomeQuota {
     totalLength += length;
   }
 
+  /** Sets {@code gatewayIds} to the gateways whose firms exceed their quota. */
+  void findLimitedGateways(BitSet gatewayIds) {
+    gatewayIds.clear();
+    long quotaLength = computeQuotaLength();
+    if (totalLength > quotaLength) {
+      for (int gatewayId = 0; gatewayId < usages.length; gatewayId++) {
+        if (usages[gatewayId].firmLength.get() > quotaLength) {
+          gatewayIds.set(gatewayId);
+        }
+      }
+    }
+  }
+
   /**
-   * Returns whether a run may follow {@code unconfirmedCount} unconfirmed orders of its gateway.
+   * Returns whether a gateway's outcomes must leave the memory unconfirmed, because it sends a run
+   * after {@code unconfirmedCount} unconfirmed orders although its firm is far beyond its quota.
    */
-  boolean admitsRun(int gatewayId, long unconfirmedCount) {
-    return unconfirmedCount <= MAX_UNCONFIRMED_ORDER_COUNT
-        || usages[gatewayId].firmLength.get()
-            <= Math.max(MIN_FIRM_LENGTH, (TOTAL_LENGTH - totalLength) / FREE_LENGTH_DIVISOR);
+  boolean mustEvictOutcomes(int gatewayId, long unconfirmedCount) {
+    GatewayUsage usage = usages[gatewayId];
+    return unconfirmedCount > Limits.LIMITED_UNCONFIRMED_ORDER_COUNT
+        && usage.olderLength + usage.newerLength > MIN_FIRM_LENGTH
+        && usage.firmLength.get() > 2 * computeQuotaLength();
+  }
+
+  private long computeQuotaLength() {
+    return Math.max(MIN_FIRM_LENGTH, (TOTAL_LENGTH - totalLength) / FREE_LENGTH_DIVISOR);
   }
 }

@@ -1,7 +1,5 @@
 package org.bilbrook.server.replica;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.bilbrook.protocol.OutcomeBlock;
 
 /**
@@ -13,7 +11,6 @@ final class OutcomeResend {
 
   private final SourceLink link;
   private final OutcomeQueue queue = new OutcomeQueue();
-  private final List<Runnable> endActions = new ArrayList<>();
   private long creditLength = IMMEDIATE_LENGTH;
 
   OutcomeResend(SourceLink link) {
@@ -38,14 +35,6 @@ final class OutcomeResend {
 
   boolean isDrained() {
     return queue.getLength() == 0;
-  }
-
-  void addEndAction(Runnable action) {
-    endActions.add(action);
-  }
-
-  void runEndActions() {
-    endActions.forEach(Runnable::run);
   }
 
   private void sendBlock(OutcomeBlock block) {

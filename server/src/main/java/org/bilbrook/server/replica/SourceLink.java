@@ -7,6 +7,7 @@ import org.agrona.collections.IntArrayList;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
+import org.bilbrook.protocol.sbe.sequencer.LimitedGatewaysEncoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedEncoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateEncoder;
@@ -184,6 +185,11 @@ final class SourceLink {
   void sendSessionClosed(int gatewayId, long sessionId, CloseReason reason) {
     var encoder = new SessionClosedEncoder().wrapAndApplyHeader(message, 0, header);
     sendMessage(message, encoder.gatewayId(gatewayId).sessionId(sessionId).reason(reason).limit());
+  }
+
+  void sendLimitedGateways(byte[] gatewayIds) {
+    var encoder = new LimitedGatewaysEncoder().wrapAndApplyHeader(message, 0, header);
+    sendMessage(message, encoder.putGatewayIds(gatewayIds, 0, gatewayIds.length).limit());
   }
 
   void sendFit(byte[] fit) {

@@ -363,11 +363,7 @@ final class SourceManager {
         if (session.endState() == Session.EndState.CONNECTED) {
           sessions.setSession(run.gatewayId(), session.toDisconnected());
         }
-      } else if (isCurrent && !admitRun()) {
-        // A refusal would be one more outcome to keep. The client resends the orders instead.
-        closeSession(run.gatewayId(), CloseReason.UNCONFIRMED);
-      } else if (isCurrent
-          && !merger.addRun(run, recordsOffset, source.progress, fragmentNumber, isHalted)) {
+      } else if (isCurrent && !addRun(recordsOffset, source, fragmentNumber, isHalted)) {
         LOG.warn(
             "Closing the session of gateway {}: source {} sent gateway sequence {}, expected {}",
             run.gatewayId(),
@@ -387,11 +383,14 @@ final class SourceManager {
     updateFlowControl(source);
   }
 
-  /** Applies the current run's confirmation, and returns whether its outcomes can be kept. */
-  private boolean admitRun() {
+  /** Applies the current run's confirmation, and queues it as {@link OrderMerger#addRun} does. */
+  private boolean addRun(int recordsOffset, Source source, long fragmentNumber, boolean isHalted) {
     int gatewayId = run.gatewayId();
     merger.confirmOutcomes(gatewayId, run.confirmedGatewaySequence());
-    return dispatcher.getQuota().admitsRun(gatewayId, merger.getUnconfirmedCount(gatewayId));
+    long unconfirmedCount = merger.getUnconfirmedCount(gatewayId);
+    merger.confirmOutcomes(
+        gatewayId, dispatcher.findForcedConfirmation(gatewayId, unconfirmedCount));
+    return merger.addRun(run, recordsOffset, source.progress, fragmentNumber, isHalted);
   }
 
   /**
@@ -648,18 +647,13 @@ final class SourceManager {
     Session session = sessions.getSession(gatewayId);
     handovers.remove(gatewayId);
     sessions.setSession(gatewayId, session.toClosed());
-    Runnable notice =
+    releaseActions.accept(
         () -> {
           SourceLink link = source.getOpenLink();
           if (link != null) {
             link.sendSessionClosed(gatewayId, session.sessionId(), reason);
           }
-        };
-    // A throttled gateway can confirm only the outcomes that it has received.
-    releaseActions.accept(
-        reason == CloseReason.UNCONFIRMED
-            ? () -> dispatcher.runAfterResend(gatewayId, notice)
-            : notice);
+        });
   }
 
   /** Returns null for a message that was meant for an earlier leadership of this replica. */

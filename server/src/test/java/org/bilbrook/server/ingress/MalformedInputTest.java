@@ -6,7 +6,6 @@ import static org.bilbrook.protocol.DisconnectCode.TIMEOUT;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
@@ -120,29 +119,15 @@ class MalformedInputTest {
   }
 
   @Test
-  void disconnectsGatewayThatConfirmsNoOutcome() {
+  void keepsSessionOfGatewayThatConfirmsNoOutcome() {
     RawGateway gateway = new RawGateway(fixture).logOn(0);
     for (int count = 0; count < 110; count++) {
       gateway.sendMessage(gateway.createFrame(8));
       fixture.runMilliseconds(100);
     }
 
-    assertDisconnected(gateway, TIMEOUT, "did not confirm its outcomes");
-  }
-
-  @Test
-  void countsNoOutageTowardConfirmationTimeout() {
-    RawGateway gateway = new RawGateway(fixture).logOn(0);
-    for (int count = 0; count < 180; count++) {
-      fixture.leader.setCommitting(count < 45 || count >= 110);
-      gateway.sendMessage(gateway.createFrame(8));
-      fixture.runMilliseconds(100);
-      if (count == 150) {
-        assertNull(gateway.disconnectCode);
-      }
-    }
-
-    assertDisconnected(gateway, TIMEOUT, "did not confirm its outcomes");
+    assertFalse(gateway.connection.isClosed());
+    assertEquals(110, fixture.leader.readFeed().size());
   }
 
   @Test

@@ -2,8 +2,6 @@ package org.bilbrook.server.ingress;
 
 import static org.bilbrook.server.ingress.OrderEntryFixture.TOKEN;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
 import org.bilbrook.client.gateway.GatewaySettings;
@@ -36,15 +34,14 @@ class PartialConfirmationTest {
   }
 
   @Test
-  void keepsSessionWhileConfirmationAdvances() {
+  void keepsSessionWhileConfirmationIsSlowOrStopped() {
     for (int second = 0; second < 16; second++) {
       gateway.confirmationLimit += BLOCK_ORDER_COUNT;
       fixture.runMilliseconds(1000);
     }
-    assertFalse(hasConfirmationTimedOut(), gateway.stateChanges::toString);
+    fixture.runMilliseconds(12_000);
 
-    fixture.runMilliseconds(10_000);
-    assertTrue(hasConfirmationTimedOut(), gateway.stateChanges::toString);
+    assertEquals(1, gateway.stateChanges.size(), gateway.stateChanges::toString);
   }
 
   @ParameterizedTest
@@ -132,9 +129,5 @@ class PartialConfirmationTest {
     client.confirmationLimit = 0;
     fixture.runUntil(client::isLoggedOn);
     return client;
-  }
-
-  private boolean hasConfirmationTimedOut() {
-    return gateway.stateChanges.stream().anyMatch(it -> it.contains("did not confirm"));
   }
 }

@@ -1,14 +1,17 @@
 package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.MutableLong;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
@@ -31,7 +34,7 @@ class OutcomeStoreTest {
     addOutcomesWhileAdmitted();
 
     assertTrue(sumLengths(_ -> true) <= 40 << 20);
-    assertTrue(store.getQuota().admitsRun(OTHER_GATEWAY_ID, Long.MAX_VALUE));
+    assertFalse(isLimited(OTHER_GATEWAY_ID));
   }
 
   @Test
@@ -40,7 +43,16 @@ class OutcomeStoreTest {
     addOutcomesWhileAdmitted();
 
     assertEquals(8 << 20, (double) sumLengths(_ -> true), 2.0 * GATEWAY_COUNT * BLOCK_LENGTH);
-    assertTrue(store.getQuota().admitsRun(0, OutcomeQuota.MAX_UNCONFIRMED_ORDER_COUNT));
+    assertFalse(store.getQuota().mustEvictOutcomes(0, Long.MAX_VALUE));
+  }
+
+  @Test
+  void evictsOnlyOutcomesOfGatewayThatIgnoresItsLimit() {
+    store.applyRegistry(createRegistry(false));
+    addUnconfirmedOutcomes();
+
+    assertFalse(store.getQuota().mustEvictOutcomes(0, Limits.LIMITED_UNCONFIRMED_ORDER_COUNT));
+    assertTrue(store.getQuota().mustEvictOutcomes(0, Limits.LIMITED_UNCONFIRMED_ORDER_COUNT + 1));
   }
 
   @Test
@@ -49,7 +61,7 @@ class OutcomeStoreTest {
     addOutcomesWhileAdmitted();
     store.confirmOutcomes(0, store.getNextGatewaySequence(0) - 1);
 
-    assertTrue(store.getQuota().admitsRun(1, Long.MAX_VALUE));
+    assertFalse(isLimited(1));
     assertEquals(BLOCK_LENGTH, sumLengths(id -> id == 0));
   }
 
@@ -63,7 +75,7 @@ class OutcomeStoreTest {
           OutcomeBlock.writeRefusals(
               buffer, 0, 0, sequence, 1, confirmedSequence, RefusalReason.HALTED);
       store.addOutcomes(1, buffer, 0, length);
-      assertTrue(store.getQuota().admitsRun(0, lagCount));
+      assertFalse(isLimited(0));
     }
   }
 
@@ -83,16 +95,19 @@ class OutcomeStoreTest {
     }
   }
 
+  private boolean isLimited(int gatewayId) {
+    var gatewayIds = new BitSet();
+    store.getQuota().findLimitedGateways(gatewayIds);
+    return gatewayIds.get(gatewayId);
+  }
+
   /** Offers 16 MiB for each gateway in turn. */
   private void addOutcomesWhileAdmitted() {
     int blockCount = 4 * BLOCKS_PER_GATEWAY;
     var buffer = new UnsafeBuffer(new byte[blockCount * BLOCK_LENGTH]);
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       writeBlocks(buffer, 0, gatewayId, blockCount);
-      for (int index = 0;
-          index < blockCount
-              && store.getQuota().admitsRun(gatewayId, (long) index * ORDERS_PER_BLOCK);
-          index++) {
+      for (int index = 0; index < blockCount && (index == 0 || !isLimited(gatewayId)); index++) {
         store.addOutcomes(1, buffer, index * BLOCK_LENGTH, BLOCK_LENGTH);
       }
     }

@@ -3,6 +3,7 @@ package org.bilbrook.server.replica;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.net.InetSocketAddress;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
+import org.bilbrook.protocol.sbe.sequencer.LimitedGatewaysDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateDecoder;
@@ -65,6 +67,7 @@ final class ScriptedSource implements ConnectionHandler {
   private final int sourceId;
   private Connection connection;
   private long fragmentNumber;
+  BitSet limitedGatewayIds = new BitSet();
   private long confirmedSequence;
   private boolean isAccepted;
 
@@ -225,6 +228,12 @@ final class ScriptedSource implements ConnectionHandler {
         var received = new OutcomesDecoder().wrapAndApplyHeader(buffer, offset, decoder);
         retainedFragments.headMap(received.resolvedFragmentNumber(), true).clear();
         recordOutcomes(buffer, received.limit(), offset + length);
+      }
+      case LimitedGatewaysDecoder.TEMPLATE_ID -> {
+        var limited = new LimitedGatewaysDecoder().wrapAndApplyHeader(buffer, offset, decoder);
+        byte[] gatewayIds = new byte[limited.gatewayIdsLength()];
+        limited.getGatewayIds(gatewayIds, 0, gatewayIds.length);
+        limitedGatewayIds = BitSet.valueOf(gatewayIds);
       }
       case MarketFitUpdateDecoder.TEMPLATE_ID -> hasReceivedFit = true;
       default -> {}

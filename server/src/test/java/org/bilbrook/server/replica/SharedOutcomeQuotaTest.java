@@ -15,8 +15,8 @@ class SharedOutcomeQuotaTest {
 
   @Test
   void quotaShrinksWithOtherFirmsOutcomesAndLeavesRoomForNewFirm() {
-    int firstCount = countOutcomesUntilThrottled(0);
-    int secondCount = countOutcomesUntilThrottled(1);
+    int firstCount = countOutcomesUntilLimited(0);
+    int secondCount = countOutcomesUntilLimited(1);
 
     // Each firm gets a fifth of what the earlier ones have left, so the sum stays within the total.
     assertEquals(0.8, (double) secondCount / firstCount, 0.02);
@@ -26,12 +26,11 @@ class SharedOutcomeQuotaTest {
     assertEquals(1, source.outcomes.get(order).sequence());
   }
 
-  private int countOutcomesUntilThrottled(int gatewayId) {
+  private int countOutcomesUntilLimited(int gatewayId) {
     source.outcomes.clear();
-    source.closeReasonsBySession.clear();
     fixture.logOn(source, gatewayId);
     for (int count = 1;
-        count <= MAX_ORDER_COUNT && source.closeReasonsBySession.isEmpty();
+        count <= MAX_ORDER_COUNT && !source.limitedGatewayIds.get(gatewayId);
         count++) {
       // Alternating reasons give each order its own block.
       source.addRefusal(

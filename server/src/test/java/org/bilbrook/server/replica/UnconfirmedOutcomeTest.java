@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Set;
@@ -13,7 +14,7 @@ class UnconfirmedOutcomeTest {
   private final ScriptedSource source = fixture.sources.getFirst();
 
   @Test
-  void takesNoOrdersBeyondQuotaAndResendsEveryOutcome() {
+  void limitsGatewayBeyondQuotaAndResendsEveryOutcome() {
     int outcomeCount = exhaustQuota();
     fixture.replaceLeader(true);
     fixture.awaitResumption();
@@ -21,37 +22,50 @@ class UnconfirmedOutcomeTest {
     assertEquals(outcomeCount, source.outcomes.size());
     assertTrue(fixture.sequencer.createSnapshot().length < 8 << 20);
 
-    source.addOrder(0, fixture.getTimeNs());
-    fixture.closeAllSlots();
-    assertEquals(Set.of(1L, 2L), source.closeReasonsBySession.keySet());
+    assertTrue(source.limitedGatewayIds.get(0));
 
-    logOnAgain(3);
     source.confirmOutcomes(outcomeCount);
     OrderId order = source.addOrder(0, fixture.getTimeNs());
     fixture.closeAllSlots();
     assertEquals(outcomeCount + 1, order.gatewaySequence());
     assertEquals(1, source.outcomes.get(order).sequence());
+    fixture.runMilliseconds(20);
+    assertFalse(source.limitedGatewayIds.get(0));
   }
 
   @Test
-  void resendDelaysNoOtherGatewayAndEndsBeforeItsSessionIsThrottled() {
+  void boundsMemoryAndLogsEveryOutcomeIfGatewayIgnoresLimit() {
+    fixture.logOn(source, 0);
+    for (int index = 0; index < 400; index++) {
+      addAlternatingRefusals();
+      if (index % 10 == 0) {
+        int snapshotLength = fixture.sequencer.createSnapshot().length;
+        assertTrue(snapshotLength < 10 << 20, "snapshotLength is " + snapshotLength);
+      }
+    }
+
+    assertEquals(800_000, source.outcomes.size());
+    assertEquals(Set.of(), source.closeReasonsBySession.keySet());
+  }
+
+  @Test
+  void resendDelaysNoOtherGateway() {
     int outcomeCount = exhaustQuota();
     source.requestLogon(1, 9, 1, 1);
     source.requestLogon(0, 2, 1, 2);
     fixture.closeAllSlots();
-    source.addOrder(0, fixture.getTimeNs());
     OrderId otherOrder = source.addOrder(1, fixture.getTimeNs());
     fixture.closeAllSlots();
 
     assertEquals(1, source.outcomes.get(otherOrder).sequence());
     assertTrue(source.outcomes.size() < outcomeCount / 4, "resent " + source.outcomes.size());
     fixture.simulation.runUntil(
-        () -> source.closeReasonsBySession.containsKey(2L), 1000 * SequencerFixture.MILLISECOND_NS);
+        () -> source.outcomes.size() > outcomeCount, 1000 * SequencerFixture.MILLISECOND_NS);
     assertEquals(outcomeCount + 1, source.outcomes.size());
   }
 
   @Test
-  void successorIsNotThrottledForOutcomesThatPredecessorHasConfirmed() {
+  void acceptsOrderOfSuccessorAfterOutcomesThatPredecessorHasConfirmed() {
     source.reportConfirmation(0, 1, exhaustQuota());
     source.requestLogon(0, 2, 2, 1);
     for (int index = 0; index < 50; index++) {
@@ -67,17 +81,21 @@ class UnconfirmedOutcomeTest {
   /** Returns the number of unconfirmed outcomes of gateway 0. */
   private int exhaustQuota() {
     fixture.logOn(source, 0);
-    // Alternating reasons give each order its own block: up to 29 MB.
-    for (int index = 0; index < 400 && source.closeReasonsBySession.isEmpty(); index++) {
-      for (int pairIndex = 0; pairIndex < 1000; pairIndex++) {
-        source.addRefusal(0, RefusalReason.RATE_LIMITED);
-        source.addRefusal(0, RefusalReason.WINDOW_CLOSED);
-      }
-      fixture.closeAllSlots();
+    for (int index = 0; index < 400 && !source.limitedGatewayIds.get(0); index++) {
+      addAlternatingRefusals();
     }
     int outcomeCount = source.outcomes.size();
     source.outcomes.clear();
     return outcomeCount;
+  }
+
+  /** Alternating reasons give each of 2,000 orders its own block. */
+  private void addAlternatingRefusals() {
+    for (int pairIndex = 0; pairIndex < 1000; pairIndex++) {
+      source.addRefusal(0, RefusalReason.RATE_LIMITED);
+      source.addRefusal(0, RefusalReason.WINDOW_CLOSED);
+    }
+    fixture.closeAllSlots();
   }
 
   private void logOnAgain(long sessionId) {
