@@ -269,7 +269,7 @@ def test_tries_each_node_before_second_worker(is_gateway: bool) -> None:
         VirtualTimeSelector().run_coroutine(connect_client())
 
     hosts = [call.args[1] for call in open_connection.call_args_list]
-    assert hosts[:4] == ["b1", "a1", "a2", "b2"]
+    assert hosts[:4] == ["b1", "a1", *(["b2", "a2"] if is_gateway else ["a2", "b2"])]
 
 
 def test_times_out_if_no_relay_confirms_live_end() -> None:

@@ -13,6 +13,7 @@ final class JavaProcess {
         Stream.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED",
             "-cp",
             System.getProperty("java.class.path"));
     return new ProcessBuilder(Stream.concat(java, Stream.of(arguments)).toList())

@@ -99,7 +99,11 @@ class SetupCommandsTest {
         "run this on the host of replica-2",
         runCommand("log", "backup", configOption, "replica-2", backupDirectory));
     assertEquals(
-        "Segments copied: 0. " + backupDirectory + " holds no orders.",
+        "Segments copied: 0. "
+            + backupDirectory
+            + " holds no orders.\nNo replica runs on "
+            + backupDirectory.resolveSibling("data/replica-1/log")
+            + ". Its committed log ends before any order; the cluster may have committed more.",
         runSuccessfully("log", "backup", configOption, "replica-1", backupDirectory).strip());
   }
 

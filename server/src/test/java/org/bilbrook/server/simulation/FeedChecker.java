@@ -41,6 +41,7 @@ final class FeedChecker {
   private final TreeMap<Long, Long> epochTimesByMarketTimeNs = new TreeMap<>();
 
   private final List<Violation> violations = new ArrayList<>();
+  private long lastAcknowledgedSequence;
   private long lastSequence;
   private long lastDegradationTimeNs;
 
@@ -52,6 +53,10 @@ final class FeedChecker {
 
   List<Violation> getViolations() {
     return violations;
+  }
+
+  long getLastAcknowledgedSequence() {
+    return lastAcknowledgedSequence;
   }
 
   long getLastSequence() {
@@ -106,6 +111,7 @@ final class FeedChecker {
     sampleMarketTime();
     gatewayEvents.add(
         it -> it.onAcknowledged(gatewayId, gatewaySequence, sequence, boundNs, nowNs));
+    lastAcknowledgedSequence = Math.max(lastAcknowledgedSequence, sequence);
     if (sequence > lastSequence) {
       reportViolation(Violation.Kind.ACKNOWLEDGED_BEFORE_COMMIT, "sequence " + sequence);
     }

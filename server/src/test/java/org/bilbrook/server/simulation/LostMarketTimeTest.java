@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,14 +92,12 @@ class LostMarketTimeTest {
   void leaderAcknowledgesNothingByJumpedClock(long stepMs) {
     long lastSequence = run.cluster.checker.getLastSequence();
     run.findLeader().stepMonotonicClock(stepMs * MILLISECOND_NS);
-    // Earlier acknowledgements are still in transit.
-    run.runForMs(1);
-    List<Long> acknowledgedTimesNs = listAcknowledgedTimesNs();
     // No successor ends its hold-off within this time.
-    run.runForMs(29);
+    run.runForMs(30);
 
     assertTrue(run.cluster.checker.getLastSequence() > lastSequence, "no order was committed");
-    assertEquals(acknowledgedTimesNs, listAcknowledgedTimesNs());
+    // An ingress can still hold earlier acknowledgements for its next reply.
+    assertTrue(run.cluster.checker.getLastAcknowledgedSequence() <= lastSequence);
     run.runForMs(3000);
     run.assertTrading();
   }
@@ -156,10 +153,6 @@ class LostMarketTimeTest {
     while (run.cluster.checker.getLastSequence() == lastSequence) {
       run.runStep();
     }
-  }
-
-  private List<Long> listAcknowledgedTimesNs() {
-    return run.cluster.gateways.stream().map(GatewayHost::getLastAcknowledgedTrueTimeNs).toList();
   }
 
   private void stepIngressClock(long stepMs) {
