@@ -23,8 +23,8 @@ class ExplanationTest {
     int raceCount = 0;
     int firstCount = 0;
     while (raceCount < 40_000) {
-      double trueGapNs = spreadNs * (random.nextDouble() - random.nextDouble());
-      double errorNs = 32_000 * (random.nextDouble() - random.nextDouble());
+      double trueGapNs = spreadNs * (random.nextDouble() - random.nextDouble(1));
+      double errorNs = 32_000 * (random.nextDouble() - random.nextDouble(1));
       if (Math.abs(trueGapNs + errorNs - gapNs) < 250) {
         raceCount++;
         firstCount += trueGapNs > 0 ? 1 : 0;

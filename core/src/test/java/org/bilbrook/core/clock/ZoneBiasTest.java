@@ -13,16 +13,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ZoneBiasTest {
-  private static final DoubleUnaryOperator GROWING_LIMIT_US =
-      errorUs -> 1.4 * Math.abs(errorUs) + 12;
-  private static final DoubleUnaryOperator NO_LIMIT_US = errorUs -> Double.POSITIVE_INFINITY;
 
   private final Random random = new Random(1);
 
   @ParameterizedTest
   @CsvSource({"30, 0", "0, 30", "-30, 30", "30, 200"})
   void referenceSeparatesBiasFromSkew(double biasUs, double skewUs) {
-    List<Clock> zone = drawZone(biasUs, skewUs, NO_LIMIT_US);
+    List<Clock> zone = drawZone(biasUs, skewUs, unused -> Double.POSITIVE_INFINITY);
     zone.add(new Clock(1e3 * skewUs, 1e6, 3_000, true));
 
     assertEquals(biasUs, estimateBiasUs(zone), 3);
@@ -32,7 +29,7 @@ class ZoneBiasTest {
   @CsvSource({"false, 3000, 1", "true, 50001, 1", "true, 3000, 40"})
   void ignoresUndesignatedOrImpreciseReference(
       boolean isReference, double limitNs, double pathDeviationUs) {
-    List<Clock> zone = drawZone(30, 0, NO_LIMIT_US);
+    List<Clock> zone = drawZone(30, 0, unused -> Double.POSITIVE_INFINITY);
     zone.add(new Clock(0, Numbers.square(1e3 * pathDeviationUs), limitNs, isReference));
 
     assertEquals(0, estimateBiasUs(zone), 0);
@@ -40,23 +37,26 @@ class ZoneBiasTest {
 
   @Test
   void reportsShowBiasOnlyIfTheyGrowWithTheError() {
-    assertEquals(30, estimateBiasUs(drawZone(30, 0, GROWING_LIMIT_US)), 4);
-    assertEquals(-30, estimateBiasUs(drawZone(-30, 0, GROWING_LIMIT_US)), 4);
+    assertEquals(30, estimateBiasUs(drawZone(30, 0, ZoneBiasTest::computeGrowingLimitUs)), 4);
+    assertEquals(-30, estimateBiasUs(drawZone(-30, 0, ZoneBiasTest::computeGrowingLimitUs)), 4);
     assertEquals(0, estimateBiasUs(drawZone(30, 0, errorUs -> 80)), 0);
   }
 
   @Test
   void biasBehindSkewStaysWithinReports() {
-    double biasUs = estimateBiasUs(drawZone(30, 200, GROWING_LIMIT_US));
+    double biasUs = estimateBiasUs(drawZone(30, 200, ZoneBiasTest::computeGrowingLimitUs));
 
-    assertTrue(biasUs > 0 && biasUs <= GROWING_LIMIT_US.applyAsDouble(30), "biasUs " + biasUs);
+    assertTrue(
+        biasUs > 0 && biasUs <= ZoneBiasTest::computeGrowingLimitUs.applyAsDouble(30),
+        "biasUs " + biasUs);
   }
 
   @Test
   void skewIsRarelyTakenForBias() {
     int errorCount = 0;
     for (int index = 0; index < 1000; index++) {
-      errorCount += estimateBiasUs(drawZone(0, 30, GROWING_LIMIT_US)) > 3 ? 1 : 0;
+      errorCount +=
+          estimateBiasUs(drawZone(0, 30, ZoneBiasTest::computeGrowingLimitUs)) > 3 ? 1 : 0;
     }
 
     assertTrue(errorCount <= 5, "errorCount " + errorCount);
@@ -71,7 +71,10 @@ class ZoneBiasTest {
   }
 
   private double estimateBiasUs(List<Clock> zone) {
-    return ZoneBias.estimateBiases(List.of(zone, drawZone(0, 0, GROWING_LIMIT_US))).get(0).valueNs()
+    return ZoneBias.estimateBiases(
+                List.of(zone, drawZone(0, 0, ZoneBiasTest::computeGrowingLimitUs)))
+            .get(0)
+            .valueNs()
         / 1e3;
   }
 
@@ -83,5 +86,9 @@ class ZoneBiasTest {
           new Clock(1e3 * (errorUs + skewUs), 1e6, 1e3 * limitUs.applyAsDouble(errorUs), false));
     }
     return clocks;
+  }
+
+  private static double computeGrowingLimitUs(double errorUs) {
+    return 1.4 * Math.abs(errorUs) + 12;
   }
 }
