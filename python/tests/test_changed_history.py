@@ -74,13 +74,13 @@ def test_feed_rejects_position_ahead_of_restored_log() -> None:
         read_delivery(None, POSITION._replace(epoch=4), BeyondEndError("batch 5"))
 
 
-def test_gateway_rejects_logon_that_skips_outcomes() -> None:
+def test_gateway_rejects_logon_that_skips_orders() -> None:
     async def log_on_twice() -> None:
         gateway = Gateway(mock.Mock(gateway_ids=[0]), 0)
-        gateway._accept_logon(next_sequence=5, first_unconfirmed_sequence=3, epoch=6)
-        assert gateway._accept_logon(next_sequence=5, first_unconfirmed_sequence=3, epoch=6) == 5
-        with pytest.raises(ServiceError, match="has the outcomes from 4 on"):
-            gateway._accept_logon(next_sequence=5, first_unconfirmed_sequence=4, epoch=6)
+        gateway._accept_logon(next_sequence=5, first_unconfirmed=3, epoch=6)
+        gateway._accept_logon(next_sequence=5, first_unconfirmed=3, epoch=6)
+        with pytest.raises(ServiceError, match="expects order 6"):
+            gateway._accept_logon(next_sequence=6, first_unconfirmed=3, epoch=6)
 
     asyncio.run(log_on_twice())
 

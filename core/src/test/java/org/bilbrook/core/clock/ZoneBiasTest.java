@@ -46,9 +46,7 @@ class ZoneBiasTest {
   void biasBehindSkewStaysWithinReports() {
     double biasUs = estimateBiasUs(drawZone(30, 200, ZoneBiasTest::computeGrowingLimitUs));
 
-    assertTrue(
-        biasUs > 0 && biasUs <= ZoneBiasTest::computeGrowingLimitUs.applyAsDouble(30),
-        "biasUs " + biasUs);
+    assertTrue(biasUs > 0 && biasUs <= computeGrowingLimitUs(30), "biasUs " + biasUs);
   }
 
   @Test
