@@ -21,6 +21,8 @@ The quota is a quarter of the free part of 40 MiB, so firms that never confirm a
 allowance of 256 orders lets a gateway that has confirmed its outcomes continue at once. It also keeps a
 stopped gateway from locking out its firm's other gateways.
 
+[A sequence limit](confirmation-limit.md) has since replaced the disconnect.
+
 ## Cost
 
 - A revoked firm's outcomes stay in memory and in every snapshot, and reduce the others' quota.

@@ -7,7 +7,7 @@ Found by an independent model tester of the clients.
 **Cause.** `submit` sends frames, but only the event loop reads and confirms outcomes. The ingress requires a confirmation
 within 5 to 10 s.
 
-**Open.** Two promises conflict. An outcome is not confirmed before the application has it, and a connection is closed if an outcome stays
+**Attempts.** Two promises conflict. An outcome is not confirmed before the application has it, and a connection is closed if an outcome stays
 unconfirmed for 5 s. An application that reads its futures only after a longer loop must therefore be disconnected. Two prototypes ran a loop
 of 13 s on a real cluster, and neither was kept:
 
@@ -20,4 +20,10 @@ of 13 s on a real cluster, and neither was kept:
 With `await asyncio.sleep(0)` in the loop, the gateway stays connected, and the same 3 s rule applies. A fix that keeps both promises would have
 to log on again inside `submit`, with blocking I/O, and was not tried.
 
-**Test.** `test_confirms_outcome_during_submit_loop`, expected to fail.
+**Fix.** [A sequence limit](confirmation-limit.md) replaces the timeout, so the gateway keeps its session.
+
+**Open.** In one loop of 13 s on a real cluster, 889 of 3,884 orders were still refused, now as `CLOCK_OUT_OF_RANGE`. The acknowledged
+share equals 10 s of the loop. The probable cause is that the loop reads no `Status`, so the echo ages until the clock's bound exceeds
+`max_window`. No test shows this yet.
+
+**Test.** `MalformedInputTest.keepsSessionOfGatewayThatConfirmsNoOutcome`.

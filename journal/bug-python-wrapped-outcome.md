@@ -1,6 +1,6 @@
 # An outcome is confirmed while only a wrapper has read it
 
-Found by an independent model tester of the clients. **Open.**
+Found by an independent model tester of the clients.
 
 **Symptom.** The Python gateway confirms an outcome that `wait_for`, `shield` or a task of `wait` has read but the application has not,
 so a kill loses it. The wrapper is either in a `gather` that still waits for something other than this gateway's outstanding orders,
@@ -21,4 +21,7 @@ lost 20 of 20 outcomes. A done callback on the future that `submit` returns is n
 Neither walk can cover a coroutine of the application that only returns the outcome, since it looks like one that has stored it.
 A complete fix needs an explicit confirmation by the application, like Java's `getConfirmationLimit`.
 
-**Test.** `python/tests/test_wrapped_futures.py`, expected to fail
+**Fix.** The gateway no longer inspects futures. It [confirms as late as the service allows](confirmation-limit.md), or explicitly, and
+the next process can [read any retained outcome](stored-outcomes.md).
+
+**Tests.** `test_confirms_no_unread_outcome_within_allowance` and `test_reads_confirmed_outcomes_from_log`.
