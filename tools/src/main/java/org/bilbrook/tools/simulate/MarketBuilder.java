@@ -2,7 +2,9 @@ package org.bilbrook.tools.simulate;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.commons.math3.analysis.UnivariateFunction;
 import org.apache.commons.math3.analysis.interpolation.LinearInterpolator;
@@ -81,7 +83,7 @@ public final class MarketBuilder {
   private double commonDelayUs;
   private double flowSpanUs;
   private double remoteSkewUs;
-  private final double[] biasesUs = new double[Zone.values().length];
+  private final Map<Zone, Double> biasesUs = new EnumMap<>(Zone.class);
   private boolean hasReferences;
   private long logonIntervalNs;
   private long ingressJumpNs;
@@ -146,7 +148,7 @@ public final class MarketBuilder {
   /** Biases the time sources of the two zones without PTP, each in either direction. */
   MarketBuilder biasZones(double biasUs) {
     for (Zone zone : List.of(Zone.CHRONY, Zone.REMOTE)) {
-      biasesUs[zone.ordinal()] = drawScaled(random.nextBoolean() ? biasUs : -biasUs);
+      biasesUs.put(zone, drawScaled(random.nextBoolean() ? biasUs : -biasUs));
     }
     return this;
   }
@@ -292,7 +294,7 @@ public final class MarketBuilder {
     Zone clocks = hasOnlyPtp || isReference ? Zone.PTP : zone;
     double boundMargin = hasReports || isReference ? 1.3 : 0;
     double referenceShare = hasReferences ? 1.0 / GATEWAY_COUNT : 0;
-    double biasUs = isReference ? 0 : biasesUs[zone.ordinal()];
+    double biasUs = isReference ? 0 : biasesUs.getOrDefault(zone, 0.0);
     // A reference has a third of a PTP clock's error, and a shared source most of a zone's.
     double errorScale = isReference || biasUs != 0 ? 1.0 / 3 : 1;
     double delayUs = commonDelayUs > 0 ? commonDelayUs : zone.delayUs;
