@@ -32,6 +32,7 @@ import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.load.TrueClock;
 import org.bilbrook.tools.run.HarnessSettings;
 import org.bilbrook.tools.run.HostReport;
+import org.bilbrook.tools.run.RunActivity;
 import org.bilbrook.tools.run.RunDescriptionBuilder;
 import org.bilbrook.tools.run.RunPlan;
 import org.bilbrook.tools.run.RunResult;
@@ -213,13 +214,11 @@ public final class Coordinator {
                     formatMicroseconds(upload.summary().timeUncertaintyNs())));
       }
       lines.add("Market time is known to " + formatMicroseconds(marketUncertaintyNs));
-      Map<String, Object> extraKeys =
-          new TreeMap<>(
-              Map.of(
-                  "hosts",
-                  hosts,
-                  "harness",
-                  HarnessSettings.collectSettings(workload, cluster, null)));
+      RunActivity activity = RunActivity.mergeHosts(hosts.values(), description);
+      lines.addAll(activity.formatLines());
+      Map<String, Object> extraKeys = new TreeMap<>(activity.getReportKeys());
+      extraKeys.put("hosts", hosts);
+      extraKeys.put("harness", HarnessSettings.collectSettings(workload, cluster, null));
       SlowestStage.findSlowest(hosts)
           .ifPresent(
               slowest -> {

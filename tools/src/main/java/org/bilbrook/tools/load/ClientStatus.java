@@ -10,6 +10,9 @@ package org.bilbrook.tools.load;
  * @param outstandingCount a gateway's orders without an outcome
  * @param lastSequence the highest sequence number acknowledged or delivered, or 0
  * @param lastOrderTimeNs the corrected time of the last order that a participant has, or 0
+ * @param disconnectCount the sessions that the client has lost or left
+ * @param feedBytes the size of the batches that a participant has received
+ * @param feedRecordCount the records in those batches
  */
 public record ClientStatus(
     int index,
@@ -20,4 +23,7 @@ public record ClientStatus(
     long refusedCount,
     long outstandingCount,
     long lastSequence,
-    long lastOrderTimeNs) {}
+    long lastOrderTimeNs,
+    int disconnectCount,
+    long feedBytes,
+    long feedRecordCount) {}

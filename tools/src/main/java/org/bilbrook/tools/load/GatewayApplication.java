@@ -29,6 +29,7 @@ class GatewayApplication implements GatewayListener {
   private final GatewaySchedule schedule;
   private final SimulatedClock clock;
   private final UnsafeBuffer payloadBuffer;
+  private final DisconnectCounter disconnects = new DisconnectCounter();
 
   private @Nullable GatewayRecorder recorder;
   private long nextArrivalNs = GatewaySchedule.END;
@@ -112,6 +113,9 @@ class GatewayApplication implements GatewayListener {
         refusedCount,
         outstandingCount,
         lastSequence,
+        0,
+        disconnects.updateCount(ingressName),
+        0,
         0);
   }
 
@@ -158,6 +162,7 @@ class GatewayApplication implements GatewayListener {
 
   @Override
   public void onStateChanged(GatewayState state, String reason) {
+    disconnects.recordState(state == GatewayState.LOGGED_ON);
     if (state.isFinal()) {
       context.reportClientError("gateway " + serviceId + " is " + state + ": " + reason);
     }

@@ -27,11 +27,14 @@ class ParticipantApplication implements FeedListener {
   private final DeliveryConverter converter;
   private final boolean expectsReplay;
   private final List<PendingDelivery> pendingDeliveries = new ArrayList<>();
+  private final DisconnectCounter disconnects = new DisconnectCounter();
 
   private @Nullable DeliveryRecorder recorder;
   private @Nullable FeedTap feedTap;
   private long nextSequence;
   private long lastOrderTimeNs;
+  private long feedBytes;
+  private long feedRecordCount;
   private boolean hasRestarted;
 
   ParticipantApplication(
@@ -81,16 +84,20 @@ class ParticipantApplication implements FeedListener {
   }
 
   ClientStatus createStatus(@Nullable ParticipantClient client) {
+    String relayName = client == null ? "" : client.getRelayName();
     return new ClientStatus(
         index,
-        client == null ? "" : client.getRelayName(),
+        relayName,
         client != null && client.getState() == FeedState.LIVE,
         true,
         0,
         0,
         0,
         Math.max(0, nextSequence - 1),
-        lastOrderTimeNs);
+        lastOrderTimeNs,
+        disconnects.updateCount(relayName),
+        feedBytes,
+        feedRecordCount);
   }
 
   /**
@@ -101,6 +108,8 @@ class ParticipantApplication implements FeedListener {
   public void onBatch(Delivery delivery) {
     BatchView batch = delivery.getBatch();
     nextSequence = batch.getNextSequence();
+    feedBytes += batch.getLength();
+    feedRecordCount += batch.getRecordCount();
     if (batch.getRecordCount() > 0) {
       lastOrderTimeNs = batch.getCorrectedTimeNs(batch.getRecordCount() - 1);
     }
@@ -135,6 +144,11 @@ class ParticipantApplication implements FeedListener {
         batchCopy,
         new DeliveryConverter(index)
             .convertDelivery(delivery, timeline.toTrueTimeNs(delivery.getDeliveryTimeNs()), false));
+  }
+
+  @Override
+  public void onStateChanged(FeedState state, String reason) {
+    disconnects.recordState(state == FeedState.LIVE || state == FeedState.REPLAYING);
   }
 
   @Override

@@ -102,7 +102,7 @@ final class HostMonitor {
         .sum();
   }
 
-  HostReport createReport(LoadStatus finalStatus) {
+  HostReport createReport(LoadStatus finalStatus, HostActivity activity) {
     long orderCount =
         finalStatus.sumGateways(
             status ->
@@ -115,7 +115,8 @@ final class HostMonitor {
             : (double) finalStatus.sumGateways(ClientStatus::acknowledgedCount) / orderCount,
         feedLagMs,
         faultyFeedLagMs,
-        stageDelaysUs);
+        stageDelaysUs,
+        activity);
   }
 
   private String describeLateness(Histogram lateness) {

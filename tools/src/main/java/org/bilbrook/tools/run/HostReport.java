@@ -23,7 +23,8 @@ public record HostReport(
     @Nullable Double acknowledgedShare,
     List<Long> feedLagMs,
     List<Long> faultyFeedLagMs,
-    Map<String, Long> stageDelaysUs) {
+    Map<String, Long> stageDelaysUs,
+    HostActivity activity) {
 
   /** Returns one line for a terminal. */
   public String formatLine() {

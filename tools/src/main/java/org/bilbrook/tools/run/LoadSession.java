@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.bilbrook.checker.HostDelay;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.affinity.CpuAssignment;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.tools.fault.FaultInjector;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.fault.NodeControl;
@@ -121,17 +122,25 @@ public final class LoadSession {
       throws IOException, InterruptedException {
     measurementStartNs = plan.measurementStartNs();
     NodeFaults nodeFaults = nodeControl == null ? null : new NodeFaults(workload, nodeControl);
+    LoadStatus startStatus = load.getStatus();
     load.startLoad(measurementStartNs);
     HostMonitor monitor;
-    try (var injector =
-        new FaultInjector(
-            plan.drawFaultPlan(workload),
-            clock,
-            measurementStartNs,
-            load,
-            nodeFaults,
-            faultListener,
-            this::printEvent)) {
+    HostActivity activity;
+    try (var replicas =
+            new ReplicaSampler(
+                nodes.stream()
+                    .map(LocalNode::getConfig)
+                    .filter(node -> node.role() == NodeRole.REPLICA)
+                    .toList());
+        var injector =
+            new FaultInjector(
+                plan.drawFaultPlan(workload),
+                clock,
+                measurementStartNs,
+                load,
+                nodeFaults,
+                faultListener,
+                this::printEvent)) {
       reportProgress(-workload.getScenario().warmupNs(), 0, _ -> {});
       monitor = new HostMonitor(nodeControl, FaultPlan.drawNamedParticipants(workload));
       reportProgress(
@@ -139,11 +148,13 @@ public final class LoadSession {
           workload.getScenario().durationNs(),
           status -> monitor.addSample(status, clock.nanoTime()));
       summaryLines.addAll(monitor.finishMeasurement(load.getFrameLateness()));
+      activity =
+          HostActivity.computeActivity(replicas.sampleReplicas(), startStatus, load.getStatus());
       awaitFaults(injector);
     }
     drainClients(drainTarget);
     collectProblems();
-    return monitor.createReport(load.getStatus());
+    return monitor.createReport(load.getStatus(), activity);
   }
 
   /** Returns lines about processor use and the service's stages. */

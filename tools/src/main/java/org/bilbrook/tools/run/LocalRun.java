@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.bilbrook.checker.FaultTimeline;
 import org.bilbrook.checker.PromiseChecker;
 import org.bilbrook.checker.RunDescription;
@@ -194,15 +195,13 @@ public final class LocalRun {
                   + " us");
         }
         summaryLines.addAll(misbehavingClients.stopClients());
-        return new RunResult(
-            scenario,
-            checker.finish(),
-            summaryLines,
-            Map.of(
-                "hosts",
-                Map.of("localhost", hostReport),
-                "harness",
-                HarnessSettings.collectSettings(workload, cluster.getConfig(), layout)));
+        RunActivity activity = RunActivity.mergeHosts(List.of(hostReport), description);
+        summaryLines.addAll(activity.formatLines());
+        Map<String, Object> extraKeys = new TreeMap<>(activity.getReportKeys());
+        extraKeys.put("hosts", Map.of("localhost", hostReport));
+        extraKeys.put(
+            "harness", HarnessSettings.collectSettings(workload, cluster.getConfig(), layout));
+        return new RunResult(scenario, checker.finish(), summaryLines, extraKeys);
       }
     }
   }

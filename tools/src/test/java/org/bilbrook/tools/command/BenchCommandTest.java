@@ -55,6 +55,14 @@ class BenchCommandTest {
       assertEquals(18, bench.readOutput().lines().filter(l -> l.contains("fault ends:")).count());
     }
 
+    JsonNode figures = new ObjectMapper().readTree(report.toFile());
+    // The leader is partitioned, paused and killed, and an ingress is killed.
+    assertTrue(figures.at("/automatic_actions/leader_changes").asLong() >= 2);
+    assertTrue(figures.at("/automatic_actions/evictions").asLong() >= 1);
+    double feedBytes = figures.at("/bytes_per_order/feed").asDouble();
+    assertTrue(feedBytes > 0 && figures.at("/bytes_per_order/log").asDouble() > feedBytes);
+    assertTrue(figures.at("/bytes_per_order/leader_sent").isNull());
+
     assertTrue(Files.readAllLines(sample).getFirst().startsWith("sequence,gateway_id,"));
     assertNoTemporaryFile();
   }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.tools.run.HostActivity;
 import org.bilbrook.tools.run.HostReport;
 import org.bilbrook.tools.run.HostUsage;
 import org.bilbrook.tools.scenario.Scenario;
@@ -102,7 +103,13 @@ class DeploymentTest {
 
   private static HostReport createReport(List<Long> feedLagMs, Map<String, Long> stageDelaysUs) {
     return new HostReport(
-        Map.of(), new HostUsage(0, 0, 0, 0), null, feedLagMs, List.of(), stageDelaysUs);
+        Map.of(),
+        new HostUsage(0, 0, 0, 0),
+        null,
+        feedLagMs,
+        List.of(),
+        stageDelaysUs,
+        HostActivity.NONE);
   }
 
   private static List<String> createHostNames(int hostCount) {
