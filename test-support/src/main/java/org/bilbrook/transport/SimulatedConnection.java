@@ -13,12 +13,16 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
   /** Bytes in flight; no bytes means the end of the stream. */
   private record Segment(long arrivalTimeNs, UnsafeBuffer bytes) {}
 
+  private enum HandshakeState {NOT_STARTED, RUNNING, FINISHED}
+
   private final Simulation simulation;
   private final SimulatedNetwork network;
+  private final Security security;
   private final long startTimeNs;
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private @Nullable SimulatedConnection peer;
   private @Nullable Acceptor pendingAcceptor;
+  private HandshakeState handshakeState = HandshakeState.NOT_STARTED;
   private boolean isMutual;
   private long connectTimeNs = -1;
   private int unreadBytes;
@@ -26,10 +30,11 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
   private boolean isOutputBlocked;
 
   SimulatedConnection(
-      Simulation simulation, SimulatedNetwork network, InetSocketAddress remoteAddress) {
+      Simulation simulation, SimulatedNetwork network, InetSocketAddress remoteAddress, Security security) {
     super(network.getScheduler(), remoteAddress);
     this.simulation = simulation;
     this.network = network;
+    this.security = security;
     this.startTimeNs = simulation.getTimeNs();
   }
 
@@ -55,6 +60,7 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
       establishConnection(peer.network.getCertificateName(), isMutual, acceptor);
       workCount++;
     }
+    int readLength = 0;
     while (hasReadableSegment(peer)) {
       UnsafeBuffer bytes = segments.element().bytes();
       if (bytes.capacity() == 0) {
@@ -62,9 +68,13 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
       } else {
         segments.remove();
         unreadBytes -= bytes.capacity();
+        readLength += bytes.capacity();
         receive(bytes, 0, bytes.capacity(), network.getClock().nanoTime());
       }
       workCount++;
+    }
+    if (readLength > 0) {
+      network.getCpuAccount().chargeRead(peer.getWeight(), readLength);
     }
     if (getQueuedBytes() > 0) {
       scheduleFlush();
@@ -80,13 +90,19 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
   }
 
   @Override
+  public boolean isHandshaking() {
+    return peer == null && handshakeState != HandshakeState.NOT_STARTED;
+  }
+
+  @Override
   public void sendDatagram(DirectBuffer buffer, int length) {
     if (peer != null && isConnected()) {
       byte[] bytes = new byte[length];
       buffer.getBytes(0, bytes);
+      network.getCpuAccount().chargeSentDatagram(length);
       peer.network
           .getDatagrams()
-          .addDatagram(network.getHost(), getRemoteAddress().getPort(), bytes);
+          .addDatagram(network.getHost(), getWeight(), getRemoteAddress().getPort(), bytes);
     }
   }
 
@@ -97,6 +113,9 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
     }
     int length =
         Math.min(outbound.getSize(), simulation.getSocketBufferLength() - peer.unreadBytes);
+    if (length > 0) {
+      network.getCpuAccount().chargeWrite(peer.getWeight(), length);
+    }
     if (length > 1 && simulation.getRandom().nextInt(SPLIT_PROBABILITY_INVERSE) == 0) {
       int firstLength = 1 + simulation.getRandom().nextInt(length - 1);
       sendSegment(peer, firstLength);
@@ -120,6 +139,10 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
 
   @Override
   void onReadStateChanged() {}
+
+  private int getWeight() {
+    return network.getCpuAccount().getWeight();
+  }
 
   private boolean hasReadableSegment(SimulatedConnection source) {
     return !segments.isEmpty()
@@ -163,7 +186,7 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
               + simulation.drawDelayNs(peerHost, host, 0);
       return 0;
     }
-    if (simulation.isBlocked(host, peerHost)
+    if (handshakeState == HandshakeState.RUNNING || simulation.isBlocked(host, peerHost)
         || simulation.isBlocked(peerHost, host)
         || simulation.isPortDropped(peerHost, getRemoteAddress().getPort())) {
       if (nowNs - startTimeNs >= NioConnection.CONNECT_TIMEOUT_NS) {
@@ -175,8 +198,15 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
       close(REFUSED_REASON);
       return 1;
     }
+    if (handshakeState == HandshakeState.NOT_STARTED) {
+      handshakeState = HandshakeState.RUNNING;
+      network.getCpuAccount().startHandshake(security, listener.network().getCpuAccount(), this::isStreamClosed, () -> handshakeState = HandshakeState.FINISHED);
+      if (handshakeState == HandshakeState.RUNNING) {
+        return 1;
+      }
+    }
     var localAddress = InetSocketAddress.createUnresolved(host, simulation.allocatePort());
-    var accepted = new SimulatedConnection(simulation, listener.network(), localAddress);
+    var accepted = new SimulatedConnection(simulation, listener.network(), localAddress, security);
     isMutual =
         network.getCertificateName() != null && listener.network().getCertificateName() != null;
     accepted.isMutual = isMutual;

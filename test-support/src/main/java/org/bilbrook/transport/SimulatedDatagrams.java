@@ -17,20 +17,22 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class SimulatedDatagrams {
   private static final int MAX_QUEUED_COUNT = 256;
 
-  private record Datagram(long arrivalTimeNs, DatagramHandler handler, UnsafeBuffer bytes) {}
+  private record Datagram(long arrivalTimeNs, DatagramHandler handler, UnsafeBuffer bytes, int weight) {}
 
   private final PriorityQueue<Datagram> queue =
       new PriorityQueue<>(Comparator.comparingLong(Datagram::arrivalTimeNs));
   private final Map<Integer, DatagramHandler> handlersByPort = new HashMap<>();
   private final Simulation simulation;
   private final String host;
+  private final CpuAccount cpuAccount;
   private final NanoClock clock;
   private BiFunction<String, byte[], List<byte[]>> filter = (_, bytes) -> List.of(bytes);
   private ToLongFunction<String> extraDelayNs = _ -> 0;
 
-  SimulatedDatagrams(Simulation simulation, String host, NanoClock clock) {
+  SimulatedDatagrams(Simulation simulation, String host, CpuAccount cpuAccount, NanoClock clock) {
     this.simulation = simulation;
     this.host = host;
+    this.cpuAccount = cpuAccount;
     this.clock = clock;
   }
 
@@ -51,7 +53,7 @@ public final class SimulatedDatagrams {
     handlersByPort.put(listener.getLocalAddress().getPort(), handler);
   }
 
-  void addDatagram(String sourceHost, int port, byte[] sentBytes) {
+  void addDatagram(String sourceHost, int weight, int port, byte[] sentBytes) {
     DatagramHandler handler = handlersByPort.get(port);
     if (handler == null || simulation.isBlocked(sourceHost, host)) {
       return;
@@ -62,7 +64,7 @@ public final class SimulatedDatagrams {
             simulation.getTimeNs()
                 + simulation.drawDelayNs(sourceHost, host, bytes.length)
                 + extraDelayNs.applyAsLong(sourceHost);
-        queue.add(new Datagram(arrivalTimeNs, handler, new UnsafeBuffer(bytes)));
+        queue.add(new Datagram(arrivalTimeNs, handler, new UnsafeBuffer(bytes), weight));
       }
     }
   }
@@ -77,6 +79,7 @@ public final class SimulatedDatagrams {
     int count = 0;
     for (; !queue.isEmpty() && queue.element().arrivalTimeNs() <= simulation.getTimeNs(); count++) {
       Datagram datagram = queue.remove();
+      cpuAccount.chargeReceivedDatagram(datagram.weight(), datagram.bytes().capacity());
       datagram
           .handler()
           .onDatagram(datagram.bytes(), datagram.bytes().capacity(), clock.nanoTime());

@@ -17,6 +17,11 @@ record SimulatedListener(SimulatedNetwork network, InetSocketAddress address, Ac
   }
 
   @Override
+  public boolean hasHandshakeWork() {
+    return network.getCpuAccount().hasHandshakeWork();
+  }
+
+  @Override
   public void close() {
     network.removeListener(this);
   }

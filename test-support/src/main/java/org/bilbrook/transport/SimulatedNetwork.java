@@ -18,6 +18,7 @@ public final class SimulatedNetwork implements Network {
   private final String host;
   private final @Nullable String certificateName;
   private final NanoClock clock;
+  private final CpuAccount cpuAccount;
   private final ConnectionScheduler scheduler;
   private final List<SimulatedListener> listeners = new ArrayList<>();
   private final List<SimulatedConnection> connections = new ArrayList<>();
@@ -33,7 +34,8 @@ public final class SimulatedNetwork implements Network {
     this.host = host;
     this.certificateName = certificateName;
     this.clock = clock;
-    datagrams = new SimulatedDatagrams(simulation, host, clock);
+    cpuAccount = simulation.createCpuAccount(host);
+    datagrams = new SimulatedDatagrams(simulation, host, cpuAccount, clock);
     this.scheduler = new ConnectionScheduler(simulation.getHandlerErrors()::add);
   }
 
@@ -88,7 +90,7 @@ public final class SimulatedNetwork implements Network {
   @Override
   public Connection connect(
       InetSocketAddress address, Security security, ConnectionHandler handler) {
-    var connection = new SimulatedConnection(simulation, this, address);
+    var connection = new SimulatedConnection(simulation, this, address, security);
     connection.setHandler(handler);
     connectCount++;
     return addConnection(connection);
@@ -130,6 +132,7 @@ public final class SimulatedNetwork implements Network {
   @Override
   public void close() {
     isClosed = true;
+    cpuAccount.close();
     listeners.clear();
     connections.forEach(connection -> connection.close("network closed"));
   }
@@ -141,6 +144,10 @@ public final class SimulatedNetwork implements Network {
   /** Returns the datagrams on their way to this network, for a test to impair. */
   public SimulatedDatagrams getDatagrams() {
     return datagrams;
+  }
+
+  CpuAccount getCpuAccount() {
+    return cpuAccount;
   }
 
   ConnectionScheduler getScheduler() {
@@ -170,7 +177,7 @@ public final class SimulatedNetwork implements Network {
   }
 
   int runDutyCycle() throws Exception {
-    if (isPaused || isClosed) {
+    if (isPaused || isClosed || !cpuAccount.canRun()) {
       return 0;
     }
     int workCount = poll();

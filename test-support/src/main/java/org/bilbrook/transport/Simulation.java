@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Hosts are named by strings. Connections behave like TCP: a partition delays data until it
  * heals and loses nothing, a slow reader blocks its writer, and streams are cut at random offsets.
- * {@link Security} is ignored.
+ * {@link Security} only determines the cost of a handshake, on hosts with a {@link SimulatedCpu}.
  */
 public final class Simulation {
   private static final long START_TIME_NS = 1_000_000_000;
@@ -65,6 +65,8 @@ public final class Simulation {
   private final List<Bottleneck> bottlenecks = new ArrayList<>();
   private final Map<String, Double> cpuShareByHost = new HashMap<>();
   private final Map<String, Double> lossShareByHost = new HashMap<>();
+  private final List<SimulatedCpu> cpus = new ArrayList<>();
+  private final Map<String, CpuAccount.Host> cpuHostsByName = new HashMap<>();
   private final List<Throwable> handlerErrors = new ArrayList<>();
   private Delay defaultDelay = new Delay(50_000, 20_000);
   private long tickNs = 50_000;
@@ -159,6 +161,21 @@ public final class Simulation {
     cpuShareByHost.put(host, share);
   }
 
+  /** Creates the CPU of a machine, which several hosts can share. */
+  public SimulatedCpu createCpu(double coreCount) {
+    cpus.add(new SimulatedCpu(coreCount, random, timeNs));
+    return cpus.getLast();
+  }
+
+  /** Charges the traffic of the networks that {@code host} creates from now on to {@code cpu}. */
+  public void assignCpu(String host, SimulatedCpu cpu, CpuCosts costs) {
+    cpuHostsByName.put(host, new CpuAccount.Host(cpu, costs));
+  }
+
+  CpuAccount createCpuAccount(String host) {
+    return new CpuAccount(cpuHostsByName.get(host));
+  }
+
   /** Drops {@code share} of the datagrams that {@code host} sends. */
   public void setDatagramLossShare(String host, double share) {
     lossShareByHost.put(host, share);
@@ -248,6 +265,7 @@ public final class Simulation {
   /** Runs one duty cycle of each running network, in random order, and advances the time. */
   public void runStep() {
     networks.removeIf(SimulatedNetwork::isClosed);
+    cpus.forEach(cpu -> cpu.advanceTo(timeNs));
     Collections.shuffle(networks, random);
     int workCount = 0;
     for (int i = 0; i < networks.size(); i++) {
