@@ -52,6 +52,8 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private long misreportedErrorNs;
   private boolean hasMisreported;
   private long nextOrderIndex;
+  private long openLoopIntervalNs;
+  private int openLoopPayloadLength;
   private RefusalReason lastRefusalReason;
   private boolean isSubmitting = true;
   private boolean isBoundReported = true;
@@ -60,6 +62,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private boolean hadHighDeviation;
   private long lastAcknowledgedTrueTimeNs;
   private long lastDeclaredBoundNs;
+  private long moveCount;
 
   GatewayHost(SimulatedCluster cluster, int gatewayId, boolean isPublisher) {
     super(cluster, "gateway-" + gatewayId);
@@ -112,6 +115,17 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   /** Submits a megabyte of orders at once, when the gateway next submits. */
   void requestSurge() {
     isSurgeDue = true;
+  }
+
+  /** Replaces the light default load by Poisson arrivals that do not wait for outcomes. */
+  void setOpenLoopLoad(long meanIntervalNs, int payloadLength) {
+    openLoopIntervalNs = meanIntervalNs;
+    openLoopPayloadLength = payloadLength;
+  }
+
+  /** Returns how often a session of this gateway has moved to another ingress. */
+  long getMoveCount() {
+    return moveCount;
   }
 
   void stopSubmitting() {
@@ -189,6 +203,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     private boolean hasLoggedOn;
     private long nextOrderTimeNs;
     private long lastOutcomeSequence;
+    private String ingressName;
 
     ClientProcess() {
       SimulatedNetwork network = createNetwork();
@@ -199,7 +214,10 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     @Override
     public int doWork() {
       long nowNs = simulation.getTimeNs();
-      if (isSubmitting
+      countMove();
+      if (openLoopIntervalNs > 0) {
+        submitArrivals(nowNs);
+      } else if (isSubmitting
           && nowNs >= nextOrderTimeNs
           && hasLoggedOn
           && !client.getState().isFinal()
@@ -240,12 +258,14 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       long trueTimeNs = trueTimesNs.get((int) gatewaySequence - 1);
       lastAcknowledgedTrueTimeNs = Math.max(lastAcknowledgedTrueTimeNs, trueTimeNs);
       lastDeclaredBoundNs = declaredBoundNs;
+      recordResult(gatewaySequence, OrderLedger.ACKNOWLEDGED);
     }
 
     @Override
     public void onRefused(long gatewaySequence, RefusalReason reason) {
       checkOutcomeSequence(gatewaySequence);
       lastRefusalReason = reason;
+      recordResult(gatewaySequence, reason.name());
       wasClockFaulted |= reason == RefusalReason.CLOCK_OUT_OF_RANGE;
       cluster.checker.recordRefusal(gatewayId, gatewaySequence, reason);
     }
@@ -265,12 +285,43 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       }
     }
 
+    private void countMove() {
+      if (client.getState() == GatewayState.LOGGED_ON) {
+        moveCount += ingressName == null || ingressName.equals(client.getIngressName()) ? 0 : 1;
+        ingressName = client.getIngressName();
+      }
+    }
+
+    private void recordResult(long gatewaySequence, String result) {
+      if (openLoopIntervalNs > 0) {
+        long submitTimeNs = trueTimesNs.get((int) gatewaySequence - 1);
+        cluster.ledger.addEntry(gatewayId, submitTimeNs, simulation.getTimeNs(), result);
+      }
+    }
+
+    /** Orders that arrived while this thread had no CPU get the current time as their stamp. */
+    private void submitArrivals(long nowNs) {
+      if (!isSubmitting || !hasLoggedOn) {
+        nextOrderTimeNs = nowNs;
+      }
+      while (nextOrderTimeNs < nowNs) {
+        nextOrderTimeNs += (long) (random.nextExponential() * openLoopIntervalNs);
+        submitOrder(nowNs, openLoopPayloadLength);
+      }
+    }
+
     private void submitOrder(long nowNs, int length) {
       long orderIndex = nextOrderIndex++;
       var payload = new UnsafeBuffer(new byte[length + Long.BYTES]);
       OrderPayloads.writePayload(gatewayId, orderIndex, payload, length);
       long gatewaySequence = client.getNextGatewaySequence();
-      assertEquals(gatewaySequence, client.submit(payload, 0, length));
+      long result = client.submit(payload, 0, length);
+      if (result == EmbeddedGatewayClient.BACKPRESSURE && openLoopIntervalNs > 0) {
+        nextOrderIndex--;
+        cluster.ledger.addEntry(gatewayId, nowNs, nowNs, OrderLedger.BACKPRESSURE);
+        return;
+      }
+      assertEquals(gatewaySequence, result);
       // The order of a fenced process is not recorded, so it is a violation if it is in the feed.
       if (equals(sessionOwner)) {
         trueTimesNs.add(nowNs);

@@ -24,7 +24,6 @@ import org.bilbrook.transport.Simulation;
 /** All nodes and clients of one run. Firm i has token {@code token-i} and owns gateway i. */
 final class SimulatedCluster {
   private static final int GATEWAY_COUNT = 5;
-  private static final int PUBLISHER_ID = GATEWAY_COUNT - 1;
   private static final int PARTICIPANT_COUNT = 3;
 
   /** A majority of replicas keeps within this error, since their median defines market time. */
@@ -46,6 +45,7 @@ final class SimulatedCluster {
   boolean haltsAfterRestore;
 
   final FeedChecker checker;
+  final OrderLedger ledger = new OrderLedger();
   final List<SimulatedHost> hosts = new ArrayList<>();
   final List<ServiceHost> services = new ArrayList<>();
   final List<ReplicaHost> replicas = new ArrayList<>();
@@ -55,6 +55,13 @@ final class SimulatedCluster {
 
   SimulatedCluster(
       Simulation simulation, ClusterTemplate template, RunLimits limits, PlantedBug bug) {
+    this(simulation, template, limits, bug, GATEWAY_COUNT);
+  }
+
+  /** The last of the {@code gatewayCount} gateways is a publisher. */
+  SimulatedCluster(
+      Simulation simulation, ClusterTemplate template, RunLimits limits, PlantedBug bug, int gatewayCount) {
+    int publisherId = gatewayCount - 1;
     this.limits = limits;
     this.simulation = simulation;
     this.template = template;
@@ -67,7 +74,7 @@ final class SimulatedCluster {
     sequencerSettings = SequencerSettings.createDefaults(coreCount);
     registry =
         new FirmRegistry(
-            1, IntStream.range(0, GATEWAY_COUNT).mapToObj(SimulatedCluster::createFirm).toList());
+            1, IntStream.range(0, gatewayCount).mapToObj(id -> createFirm(id, id == publisherId)).toList());
     checker =
         new FeedChecker(
             simulation::getTimeNs,
@@ -75,8 +82,8 @@ final class SimulatedCluster {
             new RunDescription.Settings(
                 releaseSettings.spreadTargetNs(), ClockSettings.DEFAULTS.maxWindowNs()));
     createServices(random);
-    for (int id = 0; id < GATEWAY_COUNT; id++) {
-      gateways.add(new GatewayHost(this, id, id == PUBLISHER_ID));
+    for (int id = 0; id < gatewayCount; id++) {
+      gateways.add(new GatewayHost(this, id, id == publisherId));
     }
     hosts.addAll(services);
     hosts.addAll(gateways);
@@ -175,12 +182,12 @@ final class SimulatedCluster {
     return SimulatedHost.EPOCH_NS + simulation.getTimeNs();
   }
 
-  private static Firm createFirm(int id) {
+  private static Firm createFirm(int id, boolean isPublisher) {
     return new Firm(
         id,
         "firm-" + id,
         FirmRegistry.hashToken("token-" + id),
-        Set.of(id == PUBLISHER_ID ? FirmRole.PUBLISHER : FirmRole.GATEWAY, FirmRole.PARTICIPANT),
+        Set.of(isPublisher ? FirmRole.PUBLISHER : FirmRole.GATEWAY, FirmRole.PARTICIPANT),
         List.of(id));
   }
 }
