@@ -18,9 +18,12 @@ enum GreyFault {
 
   /** Starts the fault with a random severity. A network fault affects the links to {@code role}. */
   void injectFault(ServiceHost host, NodeRole role) {
-    Simulation simulation = host.simulation;
-    Random random = host.random;
     List<String> peers = host.cluster.config.getNodes(role).stream().map(NodeConfig::name).toList();
+    injectFault(host, peers, host.random);
+  }
+
+  void injectFault(ServiceHost host, List<String> peers, Random random) {
+    Simulation simulation = host.simulation;
     switch (this) {
       case SLOW_CPU -> simulation.setCpuShare(host.name, random.nextDouble(0.02, 0.5));
       case SLOW_DISK -> {

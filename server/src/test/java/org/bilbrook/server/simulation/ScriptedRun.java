@@ -16,13 +16,17 @@ final class ScriptedRun {
   static final long MILLISECOND_NS = 1_000_000;
   private static final long STEP_NS = 250_000;
 
-  final Simulation simulation = new Simulation(900_001);
+  final Simulation simulation;
   final SimulatedCluster cluster;
 
   ScriptedRun(Path directory) throws IOException {
+    this(ClusterTemplate.create(directory, LocalTopology.createDefault()), 900_001, RunLimits.DEFAULTS);
+  }
+
+  ScriptedRun(ClusterTemplate template, long seed, RunLimits limits) {
+    simulation = new Simulation(seed);
     simulation.setTickNs(1);
-    ClusterTemplate template = ClusterTemplate.create(directory, LocalTopology.createDefault());
-    cluster = new SimulatedCluster(simulation, template, RunLimits.DEFAULTS, PlantedBug.NONE);
+    cluster = new SimulatedCluster(simulation, template, limits, PlantedBug.NONE);
     runForMs(4000);
     assertTrading();
   }
