@@ -66,7 +66,10 @@ public final class SimulatedReplica {
     random = simulation.getRandom();
     monotonicClock = simulation.getClock();
     limits =
-        new ConsensusLimits(2, Math.min(segmentLength / 8, ConsensusLimits.DEFAULTS.fragmentLength()), ConsensusLimits.DEFAULTS.suspensionTimeoutNs());
+        new ConsensusLimits(
+            2,
+            Math.min(segmentLength / 8, ConsensusLimits.DEFAULTS.fragmentLength()),
+            ConsensusLimits.DEFAULTS.suspensionTimeoutNs());
     membership = createMembership(name, replicaNames);
     disk = createNewLogDisk();
   }

@@ -13,7 +13,11 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
   /** Bytes in flight; no bytes means the end of the stream. */
   private record Segment(long arrivalTimeNs, UnsafeBuffer bytes) {}
 
-  private enum HandshakeState {NOT_STARTED, RUNNING, FINISHED}
+  private enum HandshakeState {
+    NOT_STARTED,
+    RUNNING,
+    FINISHED
+  }
 
   private final Simulation simulation;
   private final SimulatedNetwork network;
@@ -30,7 +34,10 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
   private boolean isOutputBlocked;
 
   SimulatedConnection(
-      Simulation simulation, SimulatedNetwork network, InetSocketAddress remoteAddress, Security security) {
+      Simulation simulation,
+      SimulatedNetwork network,
+      InetSocketAddress remoteAddress,
+      Security security) {
     super(network.getScheduler(), remoteAddress);
     this.simulation = simulation;
     this.network = network;
@@ -186,7 +193,8 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
               + simulation.drawDelayNs(peerHost, host, 0);
       return 0;
     }
-    if (handshakeState == HandshakeState.RUNNING || simulation.isBlocked(host, peerHost)
+    if (handshakeState == HandshakeState.RUNNING
+        || simulation.isBlocked(host, peerHost)
         || simulation.isBlocked(peerHost, host)
         || simulation.isPortDropped(peerHost, getRemoteAddress().getPort())) {
       if (nowNs - startTimeNs >= NioConnection.CONNECT_TIMEOUT_NS) {
@@ -200,7 +208,13 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
     }
     if (handshakeState == HandshakeState.NOT_STARTED) {
       handshakeState = HandshakeState.RUNNING;
-      network.getCpuAccount().startHandshake(security, listener.network().getCpuAccount(), this::isStreamClosed, () -> handshakeState = HandshakeState.FINISHED);
+      network
+          .getCpuAccount()
+          .startHandshake(
+              security,
+              listener.network().getCpuAccount(),
+              this::isStreamClosed,
+              () -> handshakeState = HandshakeState.FINISHED);
       if (handshakeState == HandshakeState.RUNNING) {
         return 1;
       }

@@ -17,7 +17,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class SimulatedDatagrams {
   private static final int MAX_QUEUED_COUNT = 256;
 
-  private record Datagram(long arrivalTimeNs, DatagramHandler handler, UnsafeBuffer bytes, int weight) {}
+  private record Datagram(
+      long arrivalTimeNs, DatagramHandler handler, UnsafeBuffer bytes, int weight) {}
 
   private final PriorityQueue<Datagram> queue =
       new PriorityQueue<>(Comparator.comparingLong(Datagram::arrivalTimeNs));

@@ -81,6 +81,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   private long lastKeyBatchNumber;
   private long observedCommitIndex;
   private boolean isExcluded;
+  private boolean isClockMarginExcessive;
   private long firstNeededBatchNumber;
   private long lastCiphertextTimeNs;
   private long nextLinkTimerTimeNs;
@@ -254,6 +255,25 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     }
   }
 
+  /**
+   * A doubtful clock's bound counts twice toward the late mark: it postpones the key, and is the
+   * uncertainty of its send time. The leader cannot decide this, since the fault that widens the
+   * bound often delays this relay's reports too. See journal/bug-doubtful-relay-keeps-feeds.md.
+   */
+  private void reviewClock() {
+    long boundNs = node.marketClock().getBoundNs();
+    long maxBoundNs = node.settings().spreadTargetNs() / 4;
+    boolean isExcessive = node.marketClock().isDoubtful() && boundNs > maxBoundNs;
+    if (isExcessive && !isClockMarginExcessive && node.marketClock().isSynchronized()) {
+      LOGGER.warn(
+          "Market time is doubtful, and its bound of {} ns exceeds {} ns; telling participants to"
+              + " move",
+          boundNs,
+          maxBoundNs);
+    }
+    isClockMarginExcessive = isExcessive;
+  }
+
   private void runPeriodicTasks(long nowNs) {
     if (children != null) {
       children.runTimers(nowNs);
@@ -261,7 +281,8 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     long silenceNs = leader.getSilenceNs(nowNs);
     state.hasLeader = silenceNs < LeaderTracker.LEADER_TIMEOUT_NS;
     state.isLeaderLost = silenceNs > MAX_LEADER_SILENCE_NS;
-    state.isDegraded = isExcluded || state.isLeaderLost;
+    reviewClock();
+    state.isDegraded = isExcluded || state.isLeaderLost || isClockMarginExcessive;
     Spool spool = state.spool;
     long arrivalLagNs = 0;
     if (spool != null) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class CpuShortageTest {
   private static final long ORDERS_PER_SECOND = 100_000;
+  private static final int HEAVY_SENDER_COUNT = 6;
   private static final long RECOVERY_MS = 3000;
   private static final long MAX_NORMAL_LATENCY_NS = 100 * MILLISECOND_NS;
   private static final Set<String> ALL_ACKNOWLEDGED = Set.of(OrderLedger.ACKNOWLEDGED);
@@ -70,12 +72,14 @@ class CpuShortageTest {
   }
 
   @Test
-  void stealTimeCausesNoAction() {
+  void stealTimeCausesNoActionOrRefusal() {
+    long startNs = run.simulation.getTimeNs();
     run.cpusByMachine.values().forEach(cpu -> cpu.setStealShare(0.3));
     run.runForMs(10_000);
     run.cpusByMachine.values().forEach(cpu -> cpu.setStealShare(0));
 
     assertRecovery();
+    assertResults(cluster.ledger.listEntries(startNs, Long.MAX_VALUE), ALL_ACKNOWLEDGED);
     assertNoAction();
   }
 
@@ -90,10 +94,62 @@ class CpuShortageTest {
 
   @Test
   void recoversFromReconnectionOfEveryClient() {
-    cluster.gateways.forEach(host -> run.simulation.resetConnections(host.name));
-    cluster.participants.forEach(host -> run.simulation.resetConnections(host.name));
+    resetClientConnections();
 
     assertRecovery();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-ingress-cut-off-from-gateways.md")
+  void reconnectionOfEveryClientClosesNoWindow() {
+    long startNs = run.simulation.getTimeNs();
+    resetClientConnections();
+    run.runForMs(1500);
+
+    assertResults(cluster.ledger.listEntries(startNs, Long.MAX_VALUE), ALL_ACKNOWLEDGED);
+  }
+
+  @Test
+  void excessLoadIsRefusedAsOverloadedAndSparesLightSenders() {
+    List<OrderLedger.Entry> entries = offerExcessLoad();
+
+    assertResults(entries, Set.of(OrderLedger.ACKNOWLEDGED, "OVERLOADED"));
+    assertResults(
+        entries.stream().filter(it -> it.gatewayId() >= HEAVY_SENDER_COUNT).toList(),
+        ALL_ACKNOWLEDGED);
+    assertNoAction();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-slow-overload-refusals.md")
+  void excessLoadIsRefusedWithinHalfSecond() {
+    List<OrderLedger.Entry> refusals =
+        offerExcessLoad().stream().filter(it -> it.result().equals("OVERLOADED")).toList();
+
+    long latencyNs = OrderLedger.findMaxLatencyNs(refusals);
+    assertTrue(latencyNs <= 500 * MILLISECOND_NS, "a refusal took " + latencyNs + " ns");
+  }
+
+  /** Offers about four times what the replicas can commit, and returns that period's orders. */
+  private List<OrderLedger.Entry> offerExcessLoad() {
+    cluster.replicas.forEach(host -> run.cpusByMachine.get(host.name).setCoreCount(0.25));
+    run.setLoad(0, HEAVY_SENDER_COUNT, 1_800_000);
+    long startNs = run.simulation.getTimeNs();
+    run.runForMs(2500);
+    long endNs = run.simulation.getTimeNs();
+    run.setLoad(0, LoadedRun.TRADER_COUNT, ORDERS_PER_SECOND);
+    assertRecovery();
+    return cluster.ledger.listEntries(startNs, endNs);
+  }
+
+  private void resetClientConnections() {
+    cluster.gateways.forEach(host -> run.simulation.resetConnections(host.name));
+    cluster.participants.forEach(host -> run.simulation.resetConnections(host.name));
+  }
+
+  private void assertResults(List<OrderLedger.Entry> entries, Set<String> expectedResults) {
+    assertEquals(
+        expectedResults, OrderLedger.countResults(entries).keySet(), run::describeTimeline);
   }
 
   private void assertNoAction() {
@@ -106,8 +162,7 @@ class CpuShortageTest {
     long startNs = run.simulation.getTimeNs();
     run.runForMs(500);
     List<OrderLedger.Entry> entries = cluster.ledger.listEntries(startNs, Long.MAX_VALUE);
-    assertEquals(
-        ALL_ACKNOWLEDGED, OrderLedger.countResults(entries).keySet(), run::describeTimeline);
+    assertResults(entries, ALL_ACKNOWLEDGED);
     assertTrue(
         OrderLedger.findMaxLatencyNs(entries) <= MAX_NORMAL_LATENCY_NS, run::describeTimeline);
     assertTrue(cluster.hasTradedSince(startNs + 300 * MILLISECOND_NS), cluster::describeState);

@@ -180,7 +180,8 @@ final class FaultInjector {
   private void injectGreyFault(ServiceHost host) {
     GreyFault fault = selectRandom(List.of(GreyFault.values()));
     NodeRole role = selectRandom(List.of(NodeRole.values()));
-    injectNamedFault(fault + " " + host + " toward " + role, () -> fault.injectFault(host, role));
+    injectNamedFault(
+        fault + " " + host + " toward " + role, () -> fault.injectFault(host, role, random));
   }
 
   private void injectNamedFault(String description, Runnable fault) {

@@ -40,6 +40,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
 
   private final int gatewayId;
   private final GatewaySettings settings;
+  private final String preferredIngressName;
   private final long boundNs;
   private final long jitterNs;
   private final long meanOrderIntervalNs;
@@ -62,11 +63,12 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private boolean hadHighDeviation;
   private long lastAcknowledgedTrueTimeNs;
   private long lastDeclaredBoundNs;
-  private long moveCount;
+  private long departureCount;
 
   GatewayHost(SimulatedCluster cluster, int gatewayId, boolean isPublisher) {
     super(cluster, "gateway-" + gatewayId);
     this.gatewayId = gatewayId;
+    preferredIngressName = cluster.config.getIngressEndpoints(gatewayId).getFirst().node();
     boundNs = BOUNDS_NS[random.nextInt(BOUNDS_NS.length)];
     jitterNs = random.nextLong(boundNs / 2);
     meanOrderIntervalNs = 2_000_000L << random.nextInt(4);
@@ -123,9 +125,9 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     openLoopPayloadLength = payloadLength;
   }
 
-  /** Returns how often a session of this gateway has moved to another ingress. */
-  long getMoveCount() {
-    return moveCount;
+  /** Returns how often a session of this gateway has left its preferred ingress. */
+  long getDepartureCount() {
+    return departureCount;
   }
 
   void stopSubmitting() {
@@ -203,7 +205,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     private boolean hasLoggedOn;
     private long nextOrderTimeNs;
     private long lastOutcomeSequence;
-    private String ingressName;
+    private boolean wasAtPreferredIngress;
 
     ClientProcess() {
       SimulatedNetwork network = createNetwork();
@@ -214,7 +216,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     @Override
     public int doWork() {
       long nowNs = simulation.getTimeNs();
-      countMove();
+      countDeparture();
       if (openLoopIntervalNs > 0) {
         submitArrivals(nowNs);
       } else if (isSubmitting
@@ -285,10 +287,11 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       }
     }
 
-    private void countMove() {
+    private void countDeparture() {
       if (client.getState() == GatewayState.LOGGED_ON) {
-        moveCount += ingressName == null || ingressName.equals(client.getIngressName()) ? 0 : 1;
-        ingressName = client.getIngressName();
+        boolean isPreferred = preferredIngressName.equals(client.getIngressName());
+        departureCount += wasAtPreferredIngress && !isPreferred ? 1 : 0;
+        wasAtPreferredIngress = isPreferred;
       }
     }
 

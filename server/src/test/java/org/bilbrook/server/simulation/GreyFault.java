@@ -18,11 +18,11 @@ enum GreyFault {
 
   /** Starts the fault with a random severity. A network fault affects the links to {@code role}. */
   void injectFault(ServiceHost host, NodeRole role) {
-    List<String> peers = host.cluster.config.getNodes(role).stream().map(NodeConfig::name).toList();
-    injectFault(host, peers, host.random);
+    injectFault(host, role, host.random);
   }
 
-  void injectFault(ServiceHost host, List<String> peers, Random random) {
+  void injectFault(ServiceHost host, NodeRole role, Random random) {
+    List<String> peers = host.cluster.config.getNodes(role).stream().map(NodeConfig::name).toList();
     Simulation simulation = host.simulation;
     switch (this) {
       case SLOW_CPU -> simulation.setCpuShare(host.name, random.nextDouble(0.02, 0.5));

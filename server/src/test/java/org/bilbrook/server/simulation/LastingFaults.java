@@ -10,7 +10,8 @@ import org.bilbrook.server.node.config.NodeRole;
 
 /**
  * Draws faults that are never repaired. They spare a majority of the replicas, one ingress, one
- * relay of each tier, and the links among those and the clients.
+ * relay of each tier, the links among those, and all links of clients, for which {@link
+ * LastingFaultsTest} has expected failures.
  *
  * <p>The draws have their own random source, and count the replicas from the leader, so that a seed
  * keeps its faults when a change of the code shifts the run's timeline.
@@ -45,7 +46,8 @@ final class LastingFaults {
     for (int index = 0; index < faultCount; index++) {
       ServiceHost host = candidates.get(index % candidates.size());
       String role = host instanceof ReplicaHost replica && replica.isLeader() ? " (leader)" : "";
-      trace.add("%d ns: %s%s %s".formatted(run.simulation.getTimeNs(), host, role, injectFault(host)));
+      trace.add(
+          "%d ns: %s%s %s".formatted(run.simulation.getTimeNs(), host, role, injectFault(host)));
       run.runForMs(random.nextLong(MAX_GAPS_MS[random.nextInt(MAX_GAPS_MS.length)]));
     }
   }
@@ -67,18 +69,12 @@ final class LastingFaults {
       faults.remove(GreyFault.SLOW_DISK);
     }
     GreyFault fault = faults.get(random.nextInt(faults.size()));
-    List<String> peers = drawPeers(host).stream().map(it -> it.name).toList();
-    fault.injectFault(host, peers, random);
-    return fault + " toward " + peers;
-  }
-
-  private List<? extends SimulatedHost> drawPeers(ServiceHost host) {
-    return switch (host.config.role()) {
-      case REPLICA -> listServices(NodeRole.values()[random.nextInt(NodeRole.values().length)]);
-      case INGRESS -> random.nextBoolean() ? cluster.replicas : cluster.gateways;
-      case RELAY ->
-          List.of(cluster.replicas, cluster.services, cluster.participants).get(random.nextInt(3));
-    };
+    NodeRole role =
+        random.nextBoolean()
+            ? NodeRole.REPLICA
+            : NodeRole.values()[random.nextInt(NodeRole.values().length)];
+    fault.injectFault(host, role, random);
+    return fault + " toward " + role;
   }
 
   private List<ServiceHost> listServices(NodeRole role) {

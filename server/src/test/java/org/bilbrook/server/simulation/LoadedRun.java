@@ -37,7 +37,7 @@ final class LoadedRun {
   private static final long FULL_HANDSHAKE_NS = 1_800_000;
   private static final long RESUMED_HANDSHAKE_NS = 900_000;
   private static final Pattern ACTION_COUNTER =
-      Pattern.compile(".*_(evictions|suspicions|drains|moves|transfers|leaderships|disconnects)");
+      Pattern.compile(".*_(evictions|suspicions|drains|transfers|leaderships|disconnects)");
 
   final Simulation simulation;
   final SimulatedCluster cluster;
@@ -74,7 +74,10 @@ final class LoadedRun {
     setLoad(0, TRADER_COUNT, ordersPerSecond);
   }
 
-  /** Divides {@code ordersPerSecond} among the gateways from {@code startId} to before {@code endId}. */
+  /**
+   * Divides {@code ordersPerSecond} among the gateways from {@code startId} to before {@code
+   * endId}.
+   */
   void setLoad(int startId, int endId, long ordersPerSecond) {
     long intervalNs = 1000 * MILLISECOND_NS * SCALE * (endId - startId) / ordersPerSecond;
     cluster
@@ -98,18 +101,24 @@ final class LoadedRun {
     countActions().forEach((name, count) -> earlierActionCounts.merge(name, count, Long::sum));
   }
 
-  /** Returns the automatic actions since the last reset, from the metrics and the gateways. */
+  /**
+   * Returns the automatic actions since the last reset, from the metrics and the gateways. A return
+   * to the preferred ingress is none.
+   */
   Map<String, Long> countActions() {
     Map<String, Long> counts = new TreeMap<>();
     for (ServiceHost service : cluster.services) {
       for (MetricSnapshot snapshot : service.getContext().getMetrics().collect()) {
         String name = snapshot.getMetadata().getName().replace("bilbrook_", "");
         if (snapshot instanceof CounterSnapshot counter && ACTION_COUNTER.matcher(name).matches()) {
-          counter.getDataPoints().forEach(it -> counts.merge(name, (long) it.getValue(), Long::sum));
+          counter
+              .getDataPoints()
+              .forEach(it -> counts.merge(name, (long) it.getValue(), Long::sum));
         }
       }
     }
-    cluster.gateways.forEach(it -> counts.merge("gateway_moves", it.getMoveCount(), Long::sum));
+    cluster.gateways.forEach(
+        it -> counts.merge("gateway_departures", it.getDepartureCount(), Long::sum));
     earlierActionCounts.forEach((name, count) -> counts.merge(name, -count, Long::sum));
     counts.values().removeIf(count -> count == 0);
     return counts;
@@ -152,6 +161,12 @@ final class LoadedRun {
 
   private static CpuCosts createCosts(double receivedByteNs, double sentByteNs, int weight) {
     return new CpuCosts(
-        DATAGRAM_NS, SEGMENT_NS, receivedByteNs, sentByteNs, FULL_HANDSHAKE_NS, RESUMED_HANDSHAKE_NS, weight);
+        DATAGRAM_NS,
+        SEGMENT_NS,
+        receivedByteNs,
+        sentByteNs,
+        FULL_HANDSHAKE_NS,
+        RESUMED_HANDSHAKE_NS,
+        weight);
   }
 }

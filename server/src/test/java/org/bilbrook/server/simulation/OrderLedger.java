@@ -27,15 +27,6 @@ final class OrderLedger {
         .toList();
   }
 
-  /** Returns the acknowledgements that arrived from {@code startNs} until before {@code endNs}. */
-  long countAcknowledgements(long startNs, long endNs) {
-    return entries.stream()
-        .filter(it -> it.result().equals(ACKNOWLEDGED))
-        .mapToLong(it -> it.submitTimeNs() + it.latencyNs())
-        .filter(timeNs -> timeNs >= startNs && timeNs < endNs)
-        .count();
-  }
-
   static Map<String, Long> countResults(List<Entry> entries) {
     return entries.stream()
         .collect(Collectors.groupingBy(Entry::result, TreeMap::new, Collectors.counting()));

@@ -36,6 +36,10 @@ final class ParticipantHost extends SimulatedHost implements FeedListener, Clock
     network.addAgent(client);
   }
 
+  String getRelayName() {
+    return client.getRelayName();
+  }
+
   long getNextSequence() {
     return nextSequence;
   }

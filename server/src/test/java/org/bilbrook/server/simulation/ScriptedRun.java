@@ -20,7 +20,10 @@ final class ScriptedRun {
   final SimulatedCluster cluster;
 
   ScriptedRun(Path directory) throws IOException {
-    this(ClusterTemplate.create(directory, LocalTopology.createDefault()), 900_001, RunLimits.DEFAULTS);
+    this(
+        ClusterTemplate.create(directory, LocalTopology.createDefault()),
+        900_001,
+        RunLimits.DEFAULTS);
   }
 
   ScriptedRun(ClusterTemplate template, long seed, RunLimits limits) {
@@ -59,10 +62,26 @@ final class ScriptedRun {
    */
   void assertTrading() {
     long startNs = simulation.getTimeNs();
-    runForMs(200);
     assertTrue(
-        cluster.hasTradedSince(startNs) && cluster.checker.getLastDegradationTimeNs() < startNs,
+        checkTrading(),
         () -> "no steady trading since " + startNs + " ns\n" + cluster.describeState());
+  }
+
+  /** Returns whether a period of {@link #assertTrading} begins within {@code timeoutMs}. */
+  boolean awaitTrading(long timeoutMs) {
+    long deadlineNs = simulation.getTimeNs() + timeoutMs * MILLISECOND_NS;
+    while (simulation.getTimeNs() <= deadlineNs) {
+      if (checkTrading()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean checkTrading() {
+    long startNs = simulation.getTimeNs();
+    runForMs(200);
+    return cluster.hasTradedSince(startNs) && cluster.checker.getLastDegradationTimeNs() < startNs;
   }
 
   void assertPromisesKept() {

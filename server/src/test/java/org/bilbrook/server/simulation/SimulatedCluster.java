@@ -60,7 +60,11 @@ final class SimulatedCluster {
 
   /** The last of the {@code gatewayCount} gateways is a publisher. */
   SimulatedCluster(
-      Simulation simulation, ClusterTemplate template, RunLimits limits, PlantedBug bug, int gatewayCount) {
+      Simulation simulation,
+      ClusterTemplate template,
+      RunLimits limits,
+      PlantedBug bug,
+      int gatewayCount) {
     int publisherId = gatewayCount - 1;
     this.limits = limits;
     this.simulation = simulation;
@@ -74,7 +78,10 @@ final class SimulatedCluster {
     sequencerSettings = SequencerSettings.createDefaults(coreCount);
     registry =
         new FirmRegistry(
-            1, IntStream.range(0, gatewayCount).mapToObj(id -> createFirm(id, id == publisherId)).toList());
+            1,
+            IntStream.range(0, gatewayCount)
+                .mapToObj(id -> createFirm(id, id == publisherId))
+                .toList());
     checker =
         new FeedChecker(
             simulation::getTimeNs,

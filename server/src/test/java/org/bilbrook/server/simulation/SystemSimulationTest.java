@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
-import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,18 +30,7 @@ class SystemSimulationTest {
 
   @BeforeAll
   static void createTemplates(@TempDir Path directory) throws IOException {
-    templates =
-        List.of(
-            ClusterTemplate.create(directory.resolve("three"), LocalTopology.createDefault()),
-            ClusterTemplate.create(
-                directory.resolve("five"),
-                LocalTopology.createDefault()
-                    .withReplicas(5)
-                    .withIngresses(3, 1)
-                    .withRootRelays(2)),
-            ClusterTemplate.create(
-                directory.resolve("threads"),
-                LocalTopology.createDefault().withIngresses(2, 2).withRelays(2, 2)));
+    templates = ClusterTemplate.createVariants(directory);
   }
 
   @Test

@@ -1,0 +1,103 @@
+package org.bilbrook.server.simulation;
+
+import static org.bilbrook.server.simulation.ScriptedRun.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every client must trade while a majority, one ingress and one relay are healthy. */
+class LastingFaultsTest {
+  private static final long RECOVERY_TIMEOUT_MS = 15_000;
+
+  private static List<ClusterTemplate> templates;
+
+  @BeforeAll
+  static void createTemplates(@TempDir Path directory) throws IOException {
+    templates = ClusterTemplate.createVariants(directory);
+  }
+
+  static LongStream streamSeeds() {
+    long firstSeed = Long.getLong("simulation.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 30));
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void tradesUnderSeveralFaults(long seed) {
+    long mixedSeed = new SplittableRandom(seed).nextLong();
+    var run =
+        new ScriptedRun(
+            templates.get(Math.floorMod(seed, templates.size())), mixedSeed, RunLimits.PRODUCTION);
+    var faults = new LastingFaults(run, new Random(mixedSeed));
+    faults.injectFaults();
+    run.runForMs(1000);
+
+    assertTrue(
+        run.awaitTrading(RECOVERY_TIMEOUT_MS),
+        () ->
+            "-Dsimulation.firstSeed=%d -Dsimulation.seedCount=1%n%s%n%s"
+                .formatted(
+                    seed, String.join("\n", faults.getTrace()), run.cluster.describeState()));
+    run.assertPromisesKept();
+  }
+
+  @Test
+  void participantsLeaveRelayWithDoubtfulClock() {
+    ScriptedRun run = startRun();
+    run.simulation.impairLinks("relay-1", listNames(run.cluster.replicas), 0, 2000);
+    // The relay's clock bound grows by 100 µs a second.
+    run.runForMs(10_000);
+
+    run.assertTrading();
+    run.assertPromisesKept();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-client-stays-on-faulty-link.md")
+  void gatewaysLeaveIngressWithThrottledReplies() {
+    ScriptedRun run = startRun();
+    run.simulation.impairLinks("ingress-1", listNames(run.cluster.gateways), 0, 10_000);
+
+    assertTrue(run.awaitTrading(3000), "gateways stay on ingress-1");
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-client-stays-on-faulty-link.md")
+  void gatewaysLeaveIngressThatReceivesNoFrames() {
+    ScriptedRun run = startRun();
+    run.cluster.gateways.forEach(host -> run.simulation.partitionOneWay(host.name, "ingress-1"));
+
+    assertTrue(run.awaitTrading(3000), "gateways stay on ingress-1");
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-client-stays-on-faulty-link.md")
+  void participantLeavesRelayWithDelayedLink() {
+    ScriptedRun run = startRun();
+    ParticipantHost participant = run.cluster.participants.getFirst();
+    run.simulation.impairLinks(
+        participant.getRelayName(), List.of(participant.name), 20 * MILLISECOND_NS, Long.MAX_VALUE);
+
+    assertTrue(run.awaitTrading(3000), "participant-0 stays on its relay");
+  }
+
+  private static ScriptedRun startRun() {
+    return new ScriptedRun(
+        templates.getFirst(), Long.getLong("simulation.firstSeed", 0), RunLimits.PRODUCTION);
+  }
+
+  private static List<String> listNames(List<? extends SimulatedHost> hosts) {
+    return hosts.stream().map(host -> host.name).toList();
+  }
+}
