@@ -12,4 +12,7 @@ simulation, instead of 79 ms, which exceeds `max_shared_stall`.
 The worker sees the same as when those firms stall on purpose. Holding their slots until they have moved would let
 any four firms stop the market for that long and [backdate](bug-unflagged-backdating.md) by as much, at will.
 
+**A mass reconnection has the same effect.** When every client's connections were reset in the CPU simulation, 23% of the next half second's orders
+were refused as `WINDOW_CLOSED`. `CpuShortageTest.reconnectionOfEveryClientClosesNoWindow` is expected to fail.
+
 **Test.** `FailureHandoverTest.refusesNothingWhenIngressLosesOnlyItsGateways` is expected to fail.

@@ -49,6 +49,12 @@ public final class RelayService {
             "relay_slow_parent",
             "1 while one parent's stripes trail the others', so that the parity is used up",
             () -> relay.tree().getStatus().slowParent().isEmpty() ? 0 : 1);
+    context
+        .getMetrics()
+        .addGauge(
+            "relay_degraded",
+            "1 while this relay tells its participants to move",
+            () -> relay.tree().getStatus().isDegraded() ? 1 : 0);
     context.addReadinessCheck(
         "relay follows a leader",
         () ->

@@ -1,0 +1,15 @@
+# A client stays on a node whose link to it is faulty
+
+**Open.** Found by [a seed search](overload-simulation.md#several-lasting-faults). One fault suffices in each case, and another node is healthy.
+
+| Fault | Effect | Expected failure in `LastingFaultsTest` |
+|---|---|---|
+| An ingress's replies are throttled to 2 to 20 kB/s | Its gateways had no current outcome after 10 s | `gatewaysLeaveIngressWithThrottledReplies` |
+| An ingress receives nothing from its gateways, but they hear it | They stall for about 5 s; in four runs with further faults, one had not recovered after 10 s | `gatewaysLeaveIngressThatReceivesNoFrames` |
+| A relay's link to its participants is throttled or delayed | Their deliveries were still late after 10 s | `participantLeavesRelayWithDelayedLink` |
+
+**Cause,** inferred from the code. A client leaves a node only if it is silent or tells it to move. The leader judges an ingress by its link to the leader, and blames a relay
+for a backlog only if several firms have it. Only the client can compare its links to two nodes, so the fix is to keep two connections and compare the progress that each reports,
+including the progress on the client's own frames.
+
+Once this is fixed, `LastingFaults` should draw faults on the clients' links too.
