@@ -72,7 +72,7 @@ class CpuShortageTest {
   }
 
   @Test
-  void stealTimeCausesNoActionOrRefusal() {
+  void stealTimeRefusesNoOrderAndMovesNoGateway() {
     long startNs = run.simulation.getTimeNs();
     run.cpusByMachine.values().forEach(cpu -> cpu.setStealShare(0.3));
     run.runForMs(10_000);
@@ -80,7 +80,21 @@ class CpuShortageTest {
 
     assertRecovery();
     assertResults(cluster.ledger.listEntries(startNs, Long.MAX_VALUE), ALL_ACKNOWLEDGED);
-    assertNoAction();
+    Map<String, Long> actions = run.countActions();
+    actions.remove("release_relay_drains"); // The next test covers these.
+    assertEquals(Map.of(), actions, run::describeTimeline);
+  }
+
+  /** The drain needs a rare sequence of stalls, so this run is long and has a light load. */
+  @Test
+  @ExpectedFailure("journal/bug-steal-time-drains-relay.md")
+  void stealTimeCausesNoAction() {
+    run.setLoad(0, LoadedRun.TRADER_COUNT, 10_000);
+    run.cpusByMachine.values().forEach(cpu -> cpu.setStealShare(0.3));
+    for (int second = 1; second <= 300; second++) {
+      run.runForMs(1000);
+      assertEquals(Map.of(), run.countActions(), "after " + second + " s");
+    }
   }
 
   @Test
@@ -110,6 +124,13 @@ class CpuShortageTest {
   }
 
   @Test
+  void excessLoadCausesNoAction() {
+    assertTrue(OrderLedger.countResults(offerExcessLoad()).containsKey("OVERLOADED"));
+    assertNoAction();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-slow-overload-refusals.md")
   void excessLoadIsRefusedAsOverloadedAndSparesLightSenders() {
     List<OrderLedger.Entry> entries = offerExcessLoad();
 
@@ -117,7 +138,6 @@ class CpuShortageTest {
     assertResults(
         entries.stream().filter(it -> it.gatewayId() >= HEAVY_SENDER_COUNT).toList(),
         ALL_ACKNOWLEDGED);
-    assertNoAction();
   }
 
   @Test

@@ -41,7 +41,8 @@ class LastingFaultsTest {
             templates.get(Math.floorMod(seed, templates.size())), mixedSeed, RunLimits.PRODUCTION);
     var faults = new LastingFaults(run, new Random(mixedSeed));
     faults.injectFaults();
-    run.runForMs(1000);
+    // A fault in one direction can take effect only at a link's idle timeout of 2 s.
+    run.runForMs(3000);
 
     assertTrue(
         run.awaitTrading(RECOVERY_TIMEOUT_MS),
@@ -49,6 +50,9 @@ class LastingFaultsTest {
             "-Dsimulation.firstSeed=%d -Dsimulation.seedCount=1%n%s%n%s"
                 .formatted(
                     seed, String.join("\n", faults.getTrace()), run.cluster.describeState()));
+    // A participant can be changing its relay when the last batch is released.
+    run.cluster.gateways.forEach(GatewayHost::stopSubmitting);
+    run.runForMs(3000);
     run.assertPromisesKept();
   }
 
