@@ -15,3 +15,4 @@ In eight failed runs the bound was 1.4 to 1.7 ms at the end.
 This decision has no window and no capacity check; the other relay's `SendCapacity` limits the logons. It was tested only in simulation.
 
 **Test.** `LastingFaultsTest.participantsLeaveRelayWithDoubtfulClock`.
+It also passes without the fix, so it does not yet cover this bug. Its rate of 2,000 bytes a second may cut the relay off from the leader.
