@@ -4,7 +4,7 @@
 
 | Fault | Effect | Expected failure in `LastingFaultsTest` |
 |---|---|---|
-| An ingress's replies are throttled to 2 to 20 kB/s | Its gateways had no current outcome after 10 s | `gatewaysLeaveIngressWithThrottledReplies` |
+| An ingress's replies are throttled below their rate: 2 or 5 kB/s in the test, where 10 kB/s suffices | Its gateways had no current outcome after 10 s | `gatewaysLeaveIngressWithThrottledReplies` |
 | An ingress receives nothing from its gateways, but they hear it | They stall for about 5 s; in four runs with further faults, one had not recovered after 10 s | `gatewaysLeaveIngressThatReceivesNoFrames` |
 | A relay's link to its participants is throttled or delayed | Their deliveries were still late after 10 s | `participantLeavesRelayWithDelayedLink` |
 

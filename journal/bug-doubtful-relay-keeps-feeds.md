@@ -14,5 +14,4 @@ In eight failed runs the bound was 1.4 to 1.7 ms at the end.
 
 This decision has no window and no capacity check; the other relay's `SendCapacity` limits the logons. It was tested only in simulation.
 
-**Test.** `LastingFaultsTest.participantsLeaveRelayWithDoubtfulClock`.
-It also passes without the fix, so it does not yet cover this bug. Its rate of 2,000 bytes a second may cut the relay off from the leader.
+**Test.** `LastingFaultsTest.participantsLeaveRelayWithDoubtfulClock` fails without the fix at 5, 10 and 20 kB/s. Its first form, at 2 kB/s and for 10 s, passed without it.

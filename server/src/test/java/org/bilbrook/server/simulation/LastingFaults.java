@@ -69,10 +69,9 @@ final class LastingFaults {
       faults.remove(GreyFault.SLOW_DISK);
     }
     GreyFault fault = faults.get(random.nextInt(faults.size()));
+    List<NodeRole> roles = List.of(NodeRole.values());
     NodeRole role =
-        random.nextBoolean()
-            ? NodeRole.REPLICA
-            : NodeRole.values()[random.nextInt(NodeRole.values().length)];
+        random.nextBoolean() ? NodeRole.REPLICA : roles.get(random.nextInt(roles.size()));
     fault.injectFault(host, role, random);
     return fault + " toward " + role;
   }

@@ -59,9 +59,9 @@ class LastingFaultsTest {
   @Test
   void participantsLeaveRelayWithDoubtfulClock() {
     ScriptedRun run = startRun();
-    run.simulation.impairLinks("relay-1", listNames(run.cluster.replicas), 0, 2000);
+    run.simulation.impairLinks("relay-1", listNames(run.cluster.replicas), 0, 10_000);
     // The relay's clock bound grows by 100 µs a second.
-    run.runForMs(10_000);
+    run.runForMs(12_000);
 
     run.assertTrading();
     run.assertPromisesKept();
@@ -71,7 +71,7 @@ class LastingFaultsTest {
   @ExpectedFailure("journal/bug-client-stays-on-faulty-link.md")
   void gatewaysLeaveIngressWithThrottledReplies() {
     ScriptedRun run = startRun();
-    run.simulation.impairLinks("ingress-1", listNames(run.cluster.gateways), 0, 10_000);
+    run.simulation.impairLinks("ingress-1", listNames(run.cluster.gateways), 0, 2000);
 
     assertTrue(run.awaitTrading(3000), "gateways stay on ingress-1");
   }
