@@ -82,8 +82,10 @@ public final class BackdatingDetector {
     }
   }
 
-  /** Judges the open interval if it has ended, also if no further order follows. */
+  /** Starts a frame, and judges the open interval if it has ended, also if no order follows. */
   void closeDueInterval(long nowNs) {
+    lastAgeNs = 0;
+    lastOverlapNs = 0;
     if (Double.isFinite(minAgeNs) && nowNs - intervalStartNs >= INTERVAL_NS) {
       closeInterval();
     }
@@ -94,7 +96,7 @@ public final class BackdatingDetector {
     return excessNs;
   }
 
-  /** Returns the age at sending of the newest order in the last frame with orders. */
+  /** Returns the age at sending of the last frame's newest accepted order, or 0. */
   public double getLastAgeNs() {
     return lastAgeNs;
   }

@@ -239,6 +239,10 @@ public final class GatewayClockEstimator {
     return estimator.getProbeCount() == 0 ? 0 : Math.min(delayNs, previousDelayNs) - excessDelayNs;
   }
 
+  public BackdatingDetector getBackdatingDetector() {
+    return backdating;
+  }
+
   public ClockStatus getStatus() {
     return status;
   }

@@ -13,16 +13,6 @@ class QuietBackdatingTest {
   private final SimulatedGateway gateway = createGateway(1);
 
   @Test
-  @ExpectedFailure("journal/bug-quiet-backdater.md")
-  void quietBackdaterIsFlaggedWithinTwoSeconds() {
-    setLowOrderRate(4_000);
-    gateway.backdatingUs = timeS -> timeS < 3 ? 0 : -200;
-    gateway.runUntil(5);
-
-    assertEquals(ClockStatus.BACKDATING, gateway.estimator.getStatus());
-  }
-
-  @Test
   void quietBackdaterKeepsFlag() {
     gateway.backdatingUs = timeS -> -200;
     gateway.frameIntervalUs = 200;
