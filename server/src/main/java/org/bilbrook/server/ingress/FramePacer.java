@@ -3,6 +3,8 @@ package org.bilbrook.server.ingress;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import org.bilbrook.core.clock.BackdatingDetector;
+
 /**
  * Derives each session's frames and replies from the market's frame interval.
  *
@@ -56,6 +58,7 @@ final class FramePacer {
   private long lightHeartbeatIntervalNs;
   private long replyIntervalNs;
   private long framesPerReply;
+  private BackdatingAudit latestAudit = new BackdatingAudit();
 
   FramePacer(IngressSettings settings, long nowNs) {
     this.settings = settings;
@@ -105,6 +108,11 @@ final class FramePacer {
 
   /** Returns the longest time between two frames of a gateway. */
   long selectHeartbeatIntervalNs(SessionPace pace) {
+    return pace.audit.adjustIntervalNs(selectRequiredIntervalNs(pace));
+  }
+
+  /** Leaves out an audit, so that a gateway that cannot follow its interval is not late. */
+  private long selectRequiredIntervalNs(SessionPace pace) {
     return pace.isOnDemand
         ? Math.min(MAX_HEARTBEAT_INTERVAL_NS, lightHeartbeatIntervalNs)
         : pace.stampPosition.adjustIntervalNs(intervalNs);
@@ -117,10 +125,12 @@ final class FramePacer {
 
   /**
    * Returns the linger time to announce. An order that has waited for a frame resembles a backdated
-   * one, so a flagged gateway with few orders sends each at once, as evidence for its recovery.
+   * one, so a gateway with few orders sends each at once if it is flagged or frames are rare.
    */
   long selectAnnouncedLingerNs(SessionPace pace) {
-    return pace.isLightBackdater ? BACKDATER_LINGER_NS : selectLingerNs(pace);
+    return pace.isLightBackdater || pace.audit.needsImmediateFrames(intervalNs)
+        ? BACKDATER_LINGER_NS
+        : selectLingerNs(pace);
   }
 
   /** Returns how long a slot waits for a gateway on demand, or 0 if it waits for the watermark. */
@@ -141,7 +151,7 @@ final class FramePacer {
 
   /** Returns the longest time from a frame to the next that is not late. */
   long computeMaxFrameGapNs(SessionPace pace) {
-    long gapNs = Math.max(MIN_ENFORCED_INTERVAL_NS, selectHeartbeatIntervalNs(pace));
+    long gapNs = Math.max(MIN_ENFORCED_INTERVAL_NS, selectRequiredIntervalNs(pace));
     gapNs = isIntervalMuchShorter(pace) ? gapNs : Math.max(gapNs, pace.announcedIntervalNs);
     // A gateway that is late skips a periodic frame, which lengthens one gap by up to a quarter.
     return pace.isOnDemand ? gapNs : gapNs + gapNs / 4;
@@ -169,6 +179,19 @@ final class FramePacer {
   /** Records whether the gateway is flagged as a backdater, after the arrivals of its frame. */
   void recordBackdating(SessionPace pace, boolean isBackdating, long nowNs) {
     pace.isLightBackdater = isBackdating && isLight(pace, pace.isLightBackdater, nowNs);
+    pace.audit.expireAudit(nowNs);
+  }
+
+  /** Records a frame with orders. A worker audits one gateway at a time, to limit the cost. */
+  void recordStamps(SessionPace pace, BackdatingDetector detector, long nowNs) {
+    boolean wasSentAtOnce = pace.announcedLingerNs <= BACKDATER_LINGER_NS;
+    if (pace.audit.recordFrame(detector, wasSentAtOnce, nowNs)) {
+      latestAudit.expireAudit(nowNs);
+      if (!latestAudit.isActive()) {
+        latestAudit = pace.audit;
+        latestAudit.startAudit(nowNs);
+      }
+    }
   }
 
   /** Returns whether outcomes may be sent now, instead of after their gateway's next frame. */
@@ -196,6 +219,6 @@ final class FramePacer {
   }
 
   private boolean isIntervalMuchShorter(SessionPace pace) {
-    return selectHeartbeatIntervalNs(pace) < pace.announcedIntervalNs * 3 / 4;
+    return selectRequiredIntervalNs(pace) < pace.announcedIntervalNs * 3 / 4;
   }
 }

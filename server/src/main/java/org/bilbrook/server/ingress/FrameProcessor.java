@@ -139,6 +139,7 @@ final class FrameProcessor {
     if (frame.orderCount > 0) {
       admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs);
       session.pace.stampPosition.recordFrame(session.estimator.getStampPosition());
+      pacer.recordStamps(session.pace, session.estimator.getBackdatingDetector(), receiveTimeNs);
     }
     session.estimator.setBacklogged(
         !frame.isWatermark && frame.recordsLength >= MIN_BACKLOG_RECORDS_LENGTH);

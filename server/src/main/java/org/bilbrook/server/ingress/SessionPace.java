@@ -26,6 +26,7 @@ final class SessionPace {
   boolean isUsingDatagrams;
 
   final StampPositionMonitor stampPosition = new StampPositionMonitor();
+  final BackdatingAudit audit = new BackdatingAudit();
 
   long announcedIntervalNs;
   long announcedLingerNs;

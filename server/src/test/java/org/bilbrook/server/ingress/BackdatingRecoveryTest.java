@@ -100,22 +100,8 @@ class BackdatingRecoveryTest {
   }
 
   private void flagGateway(long seed, int frameIntervalMs, int backdatingUs, int orderIntervalMs) {
-    var settings =
-        new IngressSettings(
-            SETTINGS.slotNs(),
-            frameIntervalMs * MILLISECOND_NS,
-            SETTINGS.maxFramesPerSecond(),
-            SETTINGS.slackNs(),
-            SETTINGS.maxSharedStallNs(),
-            SETTINGS.silenceTimeoutNs(),
-            SETTINGS.maxRetainedBytes(),
-            SETTINGS.datagrams());
-    fixture = new OrderEntryFixture(seed, 1, settings);
-    fixture.startTrading(3, 200);
+    fixture = startQuietGateway(seed, frameIntervalMs * MILLISECOND_NS);
     gateway = fixture.gateways.getFirst();
-    fixture.runMilliseconds(1000);
-    gateway.setOrderRate(0);
-    fixture.runMilliseconds(100);
     for (int count = 0; count < 1000 && gateway.clockNotices.isEmpty(); count++) {
       submitOrders(1, orderIntervalMs, backdatingUs);
     }
@@ -123,8 +109,37 @@ class BackdatingRecoveryTest {
     fixture.runMilliseconds(600);
   }
 
-  /** Each order has a random phase relative to the frames. */
   private void submitOrders(int orderCount, int intervalMs, int backdatingUs) {
+    submitOrders(fixture, gateway, orderCount, intervalMs, backdatingUs);
+  }
+
+  /** Starts a market whose first gateway has stopped its orders. */
+  static OrderEntryFixture startQuietGateway(long seed, long frameIntervalNs) {
+    var settings =
+        new IngressSettings(
+            SETTINGS.slotNs(),
+            frameIntervalNs,
+            SETTINGS.maxFramesPerSecond(),
+            SETTINGS.slackNs(),
+            SETTINGS.maxSharedStallNs(),
+            SETTINGS.silenceTimeoutNs(),
+            SETTINGS.maxRetainedBytes(),
+            SETTINGS.datagrams());
+    var fixture = new OrderEntryFixture(seed, 1, settings);
+    fixture.startTrading(3, 200);
+    fixture.runMilliseconds(1000);
+    fixture.gateways.getFirst().setOrderRate(0);
+    fixture.runMilliseconds(100);
+    return fixture;
+  }
+
+  /** Each order has a random phase relative to the frames. */
+  static void submitOrders(
+      OrderEntryFixture fixture,
+      SimulatedGateway gateway,
+      int orderCount,
+      int intervalMs,
+      int backdatingUs) {
     for (int count = 0; count < orderCount; count++) {
       gateway.submitOrder(-1000L * backdatingUs);
       fixture.simulation.runFor(
