@@ -1,0 +1,93 @@
+package org.bilbrook.client.selection;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.bilbrook.client.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** A connection or an attempt, and what its server has reported. */
+final class Link {
+  /** From best to worst. A client switches only to a strictly better server. */
+  enum Health {
+    HEALTHY,
+    DRAINING,
+    IMPAIRED,
+    BEHIND,
+    SILENT,
+    CONNECTING
+  }
+
+  /** Longer than an election, during which no server advances. */
+  private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(1);
+
+  final Host host;
+  final Endpoint endpoint;
+  final long dialTimeNs;
+  @Nullable ServerProgress progress;
+  long statusTimeNs;
+  boolean isDraining;
+  boolean isSilent;
+  boolean isReturnRequested;
+
+  /** The best position of any server at {@link #targetTimeNs}, which this one has yet to reach. */
+  private @Nullable ServerProgress target;
+
+  private long targetTimeNs;
+  private long advanceTimeNs;
+  private boolean isTargetOverdue;
+  private boolean isBehind;
+
+  Link(Host host, long nowNs) {
+    this.host = host;
+    endpoint = host.getNextWorker();
+    dialTimeNs = nowNs;
+    statusTimeNs = nowNs;
+    advanceTimeNs = nowNs;
+  }
+
+  Health getHealth(long nowNs) {
+    if (progress == null) {
+      return Health.CONNECTING;
+    } else if (isSilent) {
+      return Health.SILENT;
+    } else if (isBehind) {
+      return Health.BEHIND;
+    } else if (host.impairedEndNs - nowNs > 0) {
+      return Health.IMPAIRED;
+    }
+    return isDraining ? Health.DRAINING : Health.HEALTHY;
+  }
+
+  /** A server that does not advance may be cut off, but that is no evidence that another is not. */
+  boolean isHealthyAndAdvancing(long nowNs) {
+    return getHealth(nowNs) == Health.HEALTHY && statusTimeNs - advanceTimeNs <= STALL_TIMEOUT_NS;
+  }
+
+  /**
+   * Only a report that misses an earlier target by {@code maxLagNs} counts against the server, so
+   * neither a pause of the client nor different reporting intervals do.
+   *
+   * @param best the latest position of any server, including {@code reported}
+   */
+  void recordProgress(ServerProgress reported, ServerProgress best, long maxLagNs, long nowNs) {
+    if (progress == null) {
+      isTargetOverdue = best.positionNs() - reported.positionNs() > maxLagNs;
+    }
+    if (!reported.equals(progress)) {
+      advanceTimeNs = nowNs;
+    }
+    progress = reported;
+    statusTimeNs = nowNs;
+    isSilent = false;
+    boolean isBest = !reported.isBefore(best);
+    if (isBest || target == null || !reported.isBefore(target)) {
+      isBehind = isTargetOverdue && !isBest;
+      isTargetOverdue = false;
+      target = isBest ? null : best;
+      targetTimeNs = nowNs;
+    } else if (nowNs - targetTimeNs > maxLagNs) {
+      isTargetOverdue = true;
+      isBehind = true;
+    }
+  }
+}
