@@ -96,6 +96,20 @@ class LastingFaultsTest {
     assertTrue(run.awaitTrading(3000), "participant-0 stays on its relay");
   }
 
+  @Test
+  @ExpectedFailure("journal/bug-load-limit-keeps-slow-relay.md")
+  void participantsLeaveSlowRelayForOneThatHasRecovered() {
+    ScriptedRun run = startRun();
+    List<String> participantNames = listNames(run.cluster.participants);
+    run.simulation.impairLinks("relay-1", participantNames, 0, 3000);
+    run.runForMs(3000);
+    run.simulation.endImpairments();
+    run.runForMs(1000);
+    run.simulation.impairLinks("relay-2", participantNames, 0, 3000);
+
+    assertTrue(run.awaitTrading(RECOVERY_TIMEOUT_MS), run.cluster::describeState);
+  }
+
   private static ScriptedRun startRun() {
     return new ScriptedRun(
         templates.getFirst(), Long.getLong("simulation.firstSeed", 0), RunLimits.PRODUCTION);
