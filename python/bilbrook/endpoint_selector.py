@@ -194,6 +194,8 @@ class EndpointSelector:
         self._replaced: _Link | None = None
         self._has_activated = False
         self._activation_time_ns = self._last_dial_time_ns = now_ns
+        # Until this time, no server counts as draining.
+        self._drain_ignore_end_ns = now_ns
         # Whether the next attempt replaces one that failed, and so does not wait for its interval.
         self._is_dial_due = True
         # Servers that this search found no better. Each doubles the interval between attempts.
@@ -205,6 +207,10 @@ class EndpointSelector:
     def is_preferred(self, endpoint: Endpoint) -> bool:
         """Returns whether `endpoint` is on the host to which this client would return."""
         return endpoint in self._hosts[0].workers
+
+    def is_active_serving(self, now_ns: int) -> bool:
+        """Returns whether the active server still serves the client, so a switch is not urgent."""
+        return self._active is not None and self._active.get_health(now_ns) <= _Health.DRAINING
 
     def on_endpoints(self, advertised: Sequence[Endpoint], now_ns: int) -> None:
         """Replaces the endpoints that a server advertised before.
@@ -227,6 +233,8 @@ class EndpointSelector:
                 self._hosts[1:],
                 key=lambda host: hashlib.sha256(f"{key} {host.workers[0].node}".encode()).digest(),
             )
+        first_hosts = {host.workers[0].node: host for host in reversed(self._hosts)}
+        self._hosts.sort(key=lambda host: host is not first_hosts[host.workers[0].node])
 
     def on_status(
         self, endpoint: Endpoint, progress: ServerProgress, is_draining: bool, now_ns: int
@@ -236,7 +244,7 @@ class EndpointSelector:
             for other in self._links.values():
                 if other is not link and other.progress and best.is_before(other.progress):
                     best = other.progress
-            link.is_draining = is_draining
+            link.is_draining = is_draining and now_ns >= self._drain_ignore_end_ns
             link.record_progress(progress, best, self._settings.max_lag_ns, now_ns)
 
     def on_frame_progress(self, sent_sequence: int, received_sequence: int, now_ns: int) -> None:
@@ -259,6 +267,16 @@ class EndpointSelector:
         """The server reports its status, but refuses or fails to serve this client's session."""
         if link := self._links.get(endpoint):
             link.host.impaired_end_ns = now_ns + _IMPAIRED_PERIOD_NS
+
+    def on_switch_failed(self, endpoint: Endpoint, now_ns: int) -> None:
+        """A planned switch to `endpoint` has made the session worse.
+
+        The cause may be the client's own link, so for a while a draining server is as good as any.
+        """
+        self.on_impaired(endpoint, now_ns)
+        self._drain_ignore_end_ns = now_ns + _IMPAIRED_PERIOD_NS
+        for link in self._links.values():
+            link.is_draining = False
 
     def on_silence(self, endpoint: Endpoint) -> None:
         """The connection is open, but silent until the next `on_status`."""

@@ -64,6 +64,9 @@ public final class EndpointSelector {
   private long activationTimeNs;
   private long lastDialTimeNs;
 
+  /** Until this time, no server counts as draining. */
+  private long drainIgnoreEndNs;
+
   /** Whether the next attempt replaces one that failed, and so does not wait for its interval. */
   private boolean isDialDue = true;
 
@@ -82,11 +85,17 @@ public final class EndpointSelector {
     hosts = new HostList(endpoints, settings.spreadKey(), nowNs);
     activationTimeNs = nowNs;
     lastDialTimeNs = nowNs;
+    drainIgnoreEndNs = nowNs;
   }
 
   /** Returns whether {@code endpoint} is on the host to which this client would return. */
   public boolean isPreferred(Endpoint endpoint) {
     return hosts.getPreferred().workers.contains(endpoint);
+  }
+
+  /** Returns whether the active server still serves the client, so that a switch is not urgent. */
+  public boolean isActiveServing(long nowNs) {
+    return active != null && active.getHealth(nowNs).compareTo(Health.DRAINING) <= 0;
   }
 
   /** Replaces the endpoints that a server advertised before. */
@@ -105,7 +114,7 @@ public final class EndpointSelector {
         best = other.progress;
       }
     }
-    link.isDraining = isDraining;
+    link.isDraining = isDraining && nowNs - drainIgnoreEndNs >= 0;
     link.recordProgress(progress, best, settings.maxLagNs(), nowNs);
   }
 
@@ -138,6 +147,16 @@ public final class EndpointSelector {
     if (link != null) {
       link.host.impairedEndNs = nowNs + IMPAIRED_PERIOD_NS;
     }
+  }
+
+  /**
+   * A planned switch to {@code endpoint} has made the session worse. The cause may be the client's
+   * own link, so for a while a draining server is as good as any other.
+   */
+  public void onSwitchFailed(Endpoint endpoint, long nowNs) {
+    onImpaired(endpoint, nowNs);
+    drainIgnoreEndNs = nowNs + IMPAIRED_PERIOD_NS;
+    links.forEach(link -> link.isDraining = false);
   }
 
   /** The connection is open, but silent until the next {@link #onStatus}. */
@@ -276,18 +295,23 @@ public final class EndpointSelector {
   /** Among equals it returns the preferred host, or else the oldest connection. */
   private @Nullable Link findBestStandby(long nowNs) {
     Link best = null;
-    int bestRank = Integer.MAX_VALUE;
     for (Link link : links) {
-      int rank =
-          4 * link.getHealth(nowNs).ordinal()
-              + (link.isHealthyAndAdvancing(nowNs) ? 0 : 2)
-              + (link.host.equals(hosts.getPreferred()) ? 0 : 1);
-      if (link.progress != null && !isOnActiveNode(link.endpoint) && rank < bestRank) {
+      if (link.progress != null
+          && !isOnActiveNode(link.endpoint)
+          && (best == null || isBetter(link, best, nowNs))) {
         best = link;
-        bestRank = rank;
       }
     }
     return best;
+  }
+
+  private boolean isBetter(Link link, Link other, long nowNs) {
+    int order = other.getHealth(nowNs).compareTo(link.getHealth(nowNs));
+    if (order == 0) {
+      order =
+          Boolean.compare(link.isHealthyAndAdvancing(nowNs), other.isHealthyAndAdvancing(nowNs));
+    }
+    return order == 0 ? link.host.equals(hosts.getPreferred()) : order > 0;
   }
 
   private void closeSurplusLinks(@Nullable Link standby, boolean isSearching, long nowNs) {

@@ -6,17 +6,19 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.bilbrook.client.Endpoint;
 
 /**
  * The hosts that a client knows, in its order of preference: the first configured one, and then the
- * others by rendezvous hashing. The configured endpoints always stay, because the advertised ones
- * may be unreachable behind a proxy.
+ * others by rendezvous hashing, with a node's further addresses last. The configured endpoints
+ * always stay, because the advertised ones may be unreachable behind a proxy.
  */
 final class HostList {
   private final List<Endpoint> configured;
@@ -73,6 +75,11 @@ final class HostList {
               Comparator.comparing(
                   host -> hashes.computeIfAbsent(host.getNextWorker().node(), this::hashNode)));
     }
+    Set<String> nodes = new HashSet<>();
+    List<Host> alternates =
+        hosts.stream().filter(host -> !nodes.add(host.getNextWorker().node())).toList();
+    hosts.removeAll(alternates);
+    hosts.addAll(alternates);
   }
 
   private static List<String> getAddress(Endpoint endpoint) {

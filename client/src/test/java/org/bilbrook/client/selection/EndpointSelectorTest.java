@@ -87,6 +87,7 @@ class EndpointSelectorTest {
       case "workerFull" -> selector.onClosed(endpoint, true, nowNs);
       case "endpoints" -> selector.onEndpoints(parseEndpoints(event), nowNs);
       case "impaired" -> selector.onImpaired(endpoint, nowNs);
+      case "switchFailed" -> selector.onSwitchFailed(endpoint, nowNs);
       case "silence" -> selector.onSilence(endpoint);
       case "returnRequested" -> selector.onReturnRequested(endpoint);
       case "sessionStarted" -> selector.onSessionStarted(endpoint, nowNs);
