@@ -160,11 +160,7 @@ final class ErrorFitter {
       long baselineId = gateway.summary.path().baselineId();
       estimates.put(
           gateway.summary.gatewayId(),
-          new MarketFit.Estimate(
-              baselineId,
-              Math.round(errorNs + bias.valueNs()),
-              deviationNs,
-              (int) gateway.model.computeOutlierDeviationNs(errorNs)));
+          new MarketFit.Estimate(baselineId, Math.round(errorNs + bias.valueNs()), deviationNs));
     }
     return estimates;
   }
@@ -181,6 +177,7 @@ final class ErrorFitter {
       for (Gateway each : gateways) {
         each.model.computePosterior(
             each.getBaselineNs() - each.centre.valueNs - each.skew.valueNs,
+            each.skew.valueNs,
             each.pathVariance + each.centre.variance + each.skew.variance,
             shares,
             skewShares);
@@ -196,7 +193,25 @@ final class ErrorFitter {
       }
       groups.forEach(this::updateSkew);
     }
+    if (isSkewFitted) {
+      removeSharedVariance(shares, skewShares);
+    }
     return gateways;
+  }
+
+  /** An error that all centres share changes no pair's order, nor does one within a worker. */
+  private void removeSharedVariance(double[] shares, double[] skewShares) {
+    for (Gateway each : gateways) {
+      double timeVariance = getTimeVariance(List.of(each));
+      double centreVariance =
+          (1 - 1.0 / workers.size()) * Math.min(each.centre.variance, timeVariance);
+      each.model.computePosterior(
+          each.getBaselineNs() - each.centre.valueNs - each.skew.valueNs,
+          each.skew.valueNs,
+          each.pathVariance + centreVariance + each.skew.variance,
+          shares,
+          skewShares);
+    }
   }
 
   /** Median polish, which no minority of wild baselines can mislead. */
@@ -304,9 +319,9 @@ final class ErrorFitter {
           Mean otherCentre = ownCentres.get(otherIndex);
           double distanceNs =
               otherCentre.valueNs
-                  + getCommonShiftNs(other)
+                  + getCommonOffsetNs(other)
                   - own.valueNs
-                  - getCommonShiftNs(worker);
+                  - getCommonOffsetNs(worker);
           double variance = otherCentre.variance + getTimeVariance(worker) + getTimeVariance(other);
           variance += Math.max(0, distanceNs * distanceNs - 9 * (own.variance + variance));
           precisionSum += 1 / variance;
@@ -318,8 +333,8 @@ final class ErrorFitter {
     }
   }
 
-  private static double getCommonShiftNs(List<Gateway> worker) {
-    return worker.get(0).summary.path().commonShiftNs();
+  private static double getCommonOffsetNs(List<Gateway> worker) {
+    return worker.get(0).summary.path().commonOffsetNs();
   }
 
   private static double getTimeVariance(List<Gateway> worker) {

@@ -12,9 +12,14 @@ final class Numbers {
     return clamp(value, -maxMagnitude, maxMagnitude);
   }
 
-  /** Clamps {@code value} to the range from 0 to {@code limit}, widened by {@code margin}. */
-  static double clampToward(double value, double limit, double margin) {
-    return clamp(value, Math.min(0, limit) - margin, Math.max(0, limit) + margin);
+  /** Clamps {@code value} to the range from 0 to {@code limit}. */
+  static double clampToward(double value, double limit) {
+    return clamp(value, Math.min(0, limit), Math.max(0, limit));
+  }
+
+  /** Moves {@code value} toward 0 by {@code magnitude}, but not beyond 0. */
+  static double subtractMagnitude(double value, double magnitude) {
+    return value - clampMagnitude(value, magnitude);
   }
 
   static double square(double value) {

@@ -25,7 +25,6 @@ class QuietBackdatingTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-backdating-flag-outlasts-cause.md")
   void backdaterWithOverestimatedExcessKeepsFlagAfterLogon() {
     for (long seed = 1; seed <= 10; seed++) {
       // Each order waits for nearly a whole frame interval, which the excess includes.

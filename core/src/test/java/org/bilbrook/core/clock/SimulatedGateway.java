@@ -29,10 +29,9 @@ final class SimulatedGateway {
   /** Whether it is fitted regularly, among the baselines of good clocks on its first path. */
   boolean isFitted;
 
-  /** Whether it echoes the timestamps of a standby connection, whose route never changes. */
-  boolean hasStandby;
+  /** Whether its probes have raw time. */
+  boolean hasRawTime;
 
-  private double standbySendS;
   private double fitDueS;
 
   DoubleUnaryOperator offsetUs = timeS -> 20;
@@ -89,6 +88,11 @@ final class SimulatedGateway {
   private double echoArrivalS;
   private double replyArrivalS = -0.5e-3;
   private double arrivalS;
+
+  // How far the clock can be from the ends of the last two probes' own brackets.
+  private double probeRadiusNs;
+  private double previousProbeRadiusNs;
+
   private long watermarkNs = Long.MIN_VALUE;
 
   SimulatedGateway(long seed) {
@@ -139,7 +143,6 @@ final class SimulatedGateway {
   /** Has no frames or orders until {@code endS}, when the reply to a logon arrives. */
   void skipUntil(double endS) {
     timeS = Math.max(timeS, endS);
-    standbySendS = timeS;
     replyArrivalS = timeS;
     replyTimeS = timeS - drawDelayS(downlinkUs, downlinkQueueingUs);
   }
@@ -167,12 +170,11 @@ final class SimulatedGateway {
     return boundSumUs / orderCount;
   }
 
-  /** Asserts that the bound is within 25% of what the report and the last probe alone prove. */
+  /** Asserts that the bound is within 25% of what the report and the last two probes prove. */
   void assertBoundIsNarrow() {
     double correctionNs = (double) estimator.getCorrectionNs();
     double causalNs =
-        1e9 * Math.max(arrivalS - timeS, echoArrivalS - echoTimeS)
-            + CausalBracket.MAX_SLEW_RATE * probe.getHeldNs()
+        Math.max(probeRadiusNs, previousProbeRadiusNs)
             + Math.abs(correctionNs - 1e3 * offsetUs.applyAsDouble(timeS))
             + 8e3 * jitterUs.applyAsDouble(timeS)
             + nodeBoundNs;
@@ -213,7 +215,6 @@ final class SimulatedGateway {
               0,
               0,
               0,
-              0,
               0);
       summaries.add(new ClockSummary(id, ClockStatus.HEALTHY, own.jitterKnotsNs(), 0, 0, 0, path));
     }
@@ -234,10 +235,18 @@ final class SimulatedGateway {
         readClockNs(timeS),
         monotonicNs,
         toNs(echoTimeS) + nodeErrorNs,
-        monotonicNs - readMonotonicNs(echoArrivalS),
+        hasRawTime
+            ? readRawNs(timeS) - readRawNs(echoArrivalS)
+            : monotonicNs - readMonotonicNs(echoArrivalS),
         boundUs < 0 ? Probe.NO_BOUND : Math.round(boundUs * 1e3),
         stepCount);
+    probe.setRawMonotonicNs(hasRawTime ? readRawNs(timeS) : Probe.NO_RAW_TIME);
     arrivalS = Math.max(arrivalS, timeS + drawDelayS(uplinkUs, uplinkQueueingUs));
+    previousProbeRadiusNs = probeRadiusNs;
+    probeRadiusNs =
+        1e9 * Math.max(arrivalS - timeS, echoArrivalS - echoTimeS)
+            + (hasRawTime ? CausalBracket.MAX_RATE_ERROR : CausalBracket.MAX_SLEW_RATE)
+                * probe.getHeldNs();
     if (echoTimeS == replyTimeS) {
       replyTimeS = arrivalS + 10e-6;
       replyArrivalS = replyTimeS + drawDelayS(downlinkUs, downlinkQueueingUs);
@@ -248,11 +257,6 @@ final class SimulatedGateway {
       worker.advanceTo(toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
     }
     estimator.addProbe(probe, toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
-    if (hasStandby && timeS > standbySendS + 1e-3) {
-      double standbyArrivalS = standbySendS + (80 + 10 * random.nextExponential()) / 1e6;
-      estimator.addStandbyEcho(toNs(standbySendS), readMonotonicNs(standbyArrivalS));
-      standbySendS += GatewayClockEstimator.STANDBY_INTERVAL_NS / 1e9;
-    }
     if (orderProbability < 1 && random.nextDouble() >= orderProbability) {
       return;
     }
@@ -304,9 +308,13 @@ final class SimulatedGateway {
   }
 
   private long readMonotonicNs(double atS) {
-    double errorNs =
-        isMonotonicDisciplined ? 1e3 * offsetUs.applyAsDouble(atS) : 1e9 * atS * monotonicRateError;
-    return monotonicOriginNs + Math.round(atS * 1e9 + errorNs);
+    return isMonotonicDisciplined
+        ? monotonicOriginNs + Math.round(atS * 1e9 + 1e3 * offsetUs.applyAsDouble(atS))
+        : readRawNs(atS);
+  }
+
+  private long readRawNs(double atS) {
+    return monotonicOriginNs + Math.round(atS * 1e9 + 1e9 * atS * monotonicRateError);
   }
 
   static long toNs(double atS) {

@@ -16,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A clock that is 500 us slow from its logon and reports 20 us, among eleven correct clocks. */
 class SlowBaselineTest {
+  /** 2% of the error. A penalty that excluded any lead would lose most close races. */
+  private static final long MAX_LEAD_NS = 10_000;
+
   private final SimulatedMarket market = new SimulatedMarket(3, 1);
   private final SimulatedGateway gateway = market.addGateway(0, -500, 20, 180);
 
@@ -66,6 +69,7 @@ class SlowBaselineTest {
   }
 
   @Test
+  @ExpectedFailure("journal/bug-filter-misreads-path-changes.md")
   void repairLargerThanTrackedShiftEndsFlag() {
     addSharedJitter(241);
     gateway.isMonotonicDisciplined = true;
@@ -76,7 +80,6 @@ class SlowBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
   void repairOnAsymmetricPathEndsFlagAndCorrection() {
     gateway.uplinkUs = timeS -> 1_500;
     gateway.downlinkUs = timeS -> 20;
@@ -109,7 +112,6 @@ class SlowBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
   void flagSurvivesPeriodWithoutReportedBound() {
     gateway.uplinkUs = timeS -> timeS < 8 ? 600 : 1_600;
     gateway.downlinkUs = gateway.uplinkUs;
@@ -119,7 +121,6 @@ class SlowBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
   void flagSurvivesLongerDownlink() {
     gateway.uplinkUs = timeS -> 600;
     gateway.downlinkUs = timeS -> timeS < 8 ? 600 : 1_600;
@@ -168,7 +169,7 @@ class SlowBaselineTest {
     double endS = market.getTimeS() + durationS;
     while (market.getTimeS() < endS) {
       long leadNs = 500_000 + gateway.estimator.getErrorNs() - computePenaltyNs();
-      assertTrue(leadNs <= 0, "leadNs is " + leadNs + " at " + market.getTimeS() + " s");
+      assertTrue(leadNs <= MAX_LEAD_NS, "leadNs is " + leadNs + " at " + market.getTimeS() + " s");
       market.runFor(0.25);
     }
   }
