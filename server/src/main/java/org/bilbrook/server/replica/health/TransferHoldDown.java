@@ -20,6 +20,7 @@ final class TransferHoldDown {
 
   private final Set<HealthMeasure> leaderCauses = EnumSet.noneOf(HealthMeasure.class);
   private final Set<HealthMeasure> predecessorCauses = EnumSet.noneOf(HealthMeasure.class);
+  private Set<HealthMeasure> currentCauses = Set.of();
   private long term;
   private long termDurationNs;
   private boolean wasLeaderSlow;
@@ -49,6 +50,7 @@ final class TransferHoldDown {
       leaderCauses.clear();
     }
     leaderCauses.addAll(causes);
+    currentCauses = causes;
     termDurationNs = newTerm == term ? termDurationNs + elapsedNs : 0;
     term = newTerm;
     wasLeaderSlow = isLeaderSlow;
@@ -66,8 +68,8 @@ final class TransferHoldDown {
   boolean forbidsTransfer() {
     return isActive()
         && (predecessorCauses.isEmpty()
-            || leaderCauses.isEmpty()
-            || !Collections.disjoint(predecessorCauses, leaderCauses));
+            || currentCauses.isEmpty()
+            || !Collections.disjoint(predecessorCauses, currentCauses));
   }
 
   private boolean isActive() {
