@@ -32,7 +32,20 @@ raised `common-step` from 60.6 to 84.1, and kept `ptp-uneven-40` above raw stamp
 - **The learned queueing absorbed changes of the floor,** which stayed wrong by milliseconds. The envelope now moves such a floor.
 - **Limiting asymmetry to the half round trip around the worker's centre alone** moved good clocks by 375 µs when a group's skew was wrong.
 
-## What remains
+## Regressions, and their causes
 
-The overloaded host gains nothing, because the fit reads its scattered round trips as asymmetry. Calibration is still 0.23 where
-paths hide whether the clocks are good. [Three cases](bug-filter-misreads-path-changes.md) are worse than before.
+| Symptom | Cause | Fix |
+|---|---|---|
+| A shorter, uneven route lost a correction of 24 µs | The baseline always restarted on the shortest path | With raw time, a baseline whose error the leader has measured is kept |
+| A good clock was 127 µs wrong on a path without a sharp floor | The two directions' queueing moved oppositely, and the slew's noise ignored that | The noise includes how far blocks miss both floors. Using the mean queueing instead slowed the tracking of wander; the envelope's gap was too small |
+| A clock stayed flagged 7 s after a slewed repair | The slew lowered the filter's delay, which restarted the baseline | A shorter path needs a block with a shorter round trip |
+| A clock that was 500 µs slow from its logon led by 13 µs | Only the slew's deviation was penalized | So is the baseline's, as far as the clock is unsynchronized |
+| After stalls and restarts, 114 of 1,944 good clocks kept a false shift and were over 60 µs wrong | The carried baseline is net of a market offset that had been wrong; and a worker's centre absorbed the baselines of such clocks | A logon infers no shift for a clock that appears right, and the fit removes a worker's shift that its centre cancels. 30 remain, within the uncertainty of the market offset |
+| A system simulation made no progress | Not the clocks: another random stream reached a leader that was slow for its predecessor's cause and then for another. The ended cause kept forbidding a transfer | Only current causes count |
+
+The false shifts were found once the tests' limit on a bound stopped using the estimator's own correction.
+
+## Result
+
+On three markets of each of 39 cases that were not used for tuning (`--seed 1001`), before those fixes, accuracy was between 0.8 points below
+the detectors' (`ingress-jump`) and 21.7 above (`common-step`). The overloaded host still gains nothing, because the fit reads its scattered round trips as asymmetry.

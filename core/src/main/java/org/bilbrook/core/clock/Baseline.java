@@ -37,6 +37,9 @@ final class Baseline {
   /** A moving clock shortens one direction at once, and the other's floor follows within this. */
   private static final int MIN_SHORTER_BLOCK_COUNT = 8;
 
+  /** A baseline whose error is known this precisely is kept when the route becomes shorter. */
+  private static final double MAX_RESOLVED_DEVIATION_NS = 5_000;
+
   /** A longer delay that is steady for this long is a route's. */
   private static final int MIN_ROUTE_BLOCK_COUNT = 200;
 
@@ -53,6 +56,7 @@ final class Baseline {
   private double offsetNs;
   private double delayNs;
   private double queueingNs;
+  private double softnessNs;
   private double noiseVariance;
   private double offsetBiasNs;
   private double delayBiasNs;
@@ -78,6 +82,14 @@ final class Baseline {
   private double recentDelayNs;
   private double delayScatterNs;
   private int shorterBlockCount;
+
+  // The least half round trip of a block, before and during the latest run of shorter blocks.
+  private double minBlockDelayNs = Double.POSITIVE_INFINITY;
+  private double minShorterDelayNs = Double.POSITIVE_INFINITY;
+
+  /** Whether the leader has measured the clock's error at this baseline. */
+  private boolean isResolved;
+
   private int steadyBlockCount;
 
   // The last block's offset, and its weight as a measurement of the slew.
@@ -87,6 +99,11 @@ final class Baseline {
   /** Sets the delay of the previous session. For a time, any excess over it may be a queue. */
   void inheritDelay(double previousDelayNs) {
     inheritedDelayNs = previousDelayNs;
+  }
+
+  /** Records the leader's estimate of the clock's error at this baseline. */
+  void setEstimate(double errorNs, double deviationNs) {
+    isResolved = deviationNs < Math.min(MAX_RESOLVED_DEVIATION_NS, Math.abs(errorNs) / 3);
   }
 
   /** Returns how much of the baseline's delay may be a standing queue. */
@@ -109,7 +126,9 @@ final class Baseline {
     double driftShare =
         blockCount * RECENT_GAIN <= 1
             ? 0
-            : 1 - computeInlierWeight(recentLocalRate - usualLocalRate, 2 * MIN_LOCAL_DRIFT_RATE);
+            : 1
+                - Numbers.computeInlierWeight(
+                    recentLocalRate - usualLocalRate, 2 * MIN_LOCAL_DRIFT_RATE);
     usualLocalRate += (1 - driftShare) * (rate - usualLocalRate) / Math.min(blockCount, 1024);
     double changeNs = driftShare * (rate - usualLocalRate) * elapsedNs;
     slewNs += changeNs;
@@ -154,7 +173,8 @@ final class Baseline {
         Math.max(
             VARIANCE_FACTOR * filter.getSymmetricVariance()
                 + noiseVariance
-                + Numbers.square(3 * delayScatterNs),
+                + Numbers.square(3 * delayScatterNs)
+                + Numbers.square(softnessNs / 2),
             Numbers.square(peerDeviationNs) - 2 * WANDER_VARIANCE);
     slewNoiseVariance += blockWeight * (variance - slewNoiseVariance);
     updateMeans(filter, symmetricOffsetNs, isBaseSteady);
@@ -240,11 +260,7 @@ final class Baseline {
   private void updateMeans(OffsetFilter filter, double symmetricOffsetNs, boolean isBaseSteady) {
     double variance = filter.getSymmetricVariance();
     double excessNs = filter.getDelayNs() - delayNs;
-    boolean isShorter =
-        excessNs < -2 * Math.sqrt(variance + WANDER_VARIANCE)
-            && filter.getQueueingNs() - 2 * queueingNs < -excessNs / 2;
-    shorterBlockCount = isShorter ? shorterBlockCount + 1 : 0;
-    if (shorterBlockCount >= MIN_SHORTER_BLOCK_COUNT) {
+    if (confirmShorterPath(filter) && !(isResolved && isBaseSteady)) {
       // The earlier blocks had a queue, whose changes of direction have passed for a slew.
       weightSum = 0;
       slewNs -= Numbers.clampMagnitude(slewNs - localSlewNs, -2 * excessNs);
@@ -270,9 +286,28 @@ final class Baseline {
     slewNs -= gain * wanderNs;
     delayNs += gain * excessNs;
     queueingNs += gain * (Math.abs(filter.getQueueingNs()) - queueingNs);
+    softnessNs += gain * (filter.getSoftnessNs() - softnessNs);
     offsetBiasNs += gain * (offsetGapNs - offsetBiasNs);
     delayBiasNs += gain * (delayGapNs - delayBiasNs);
     noiseVariance += gain * (variance + Numbers.square(offsetGapNs / 4) - noiseVariance);
+  }
+
+  /**
+   * Returns whether the path has become shorter than the baseline's. A fast slew also lowers the
+   * filter's delay, but not the round trip of any block.
+   */
+  private boolean confirmShorterPath(OffsetFilter filter) {
+    double savingNs = delayNs - filter.getDelayNs();
+    minShorterDelayNs = Math.min(minShorterDelayNs, filter.getDelayNs() + filter.getQueueingNs());
+    if (savingNs > 2 * Math.sqrt(filter.getSymmetricVariance() + WANDER_VARIANCE)
+        && filter.getQueueingNs() - 2 * queueingNs < savingNs / 2) {
+      return ++shorterBlockCount >= MIN_SHORTER_BLOCK_COUNT
+          && minShorterDelayNs < Math.max(minBlockDelayNs, delayNs) - savingNs / 4;
+    }
+    shorterBlockCount = 0;
+    minBlockDelayNs = Math.min(minBlockDelayNs, minShorterDelayNs);
+    minShorterDelayNs = Double.POSITIVE_INFINITY;
+    return false;
   }
 
   private double computeGain(double wanderProbability) {
@@ -280,14 +315,9 @@ final class Baseline {
   }
 
   private double computeWanderProbability(double distanceNs, double wanderVariance) {
-    return computeInlierWeight(
+    return Numbers.computeInlierWeight(
             distanceNs, DRIFT_SCORE * Math.sqrt(wanderVariance + slewNoiseVariance))
-        * computeInlierWeight(Numbers.clampToward(localSlewNs, distanceNs), MAX_LOCAL_WANDER_NS);
-  }
-
-  /** Falls from 1 to 0, and is 1/2 at {@code limit}. It is polynomial, as real tails are. */
-  private static double computeInlierWeight(double value, double limit) {
-    double ratio = Numbers.square(value / limit);
-    return 1 / (1 + ratio * ratio * ratio);
+        * Numbers.computeInlierWeight(
+            Numbers.clampToward(localSlewNs, distanceNs), MAX_LOCAL_WANDER_NS);
   }
 }

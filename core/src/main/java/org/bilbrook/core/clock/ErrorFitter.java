@@ -67,6 +67,7 @@ final class ErrorFitter {
     Mean centre = new Mean(0, 0);
     Mean skew = new Mean(0, 0);
     ZoneBias.Estimate bias = ZoneBias.Estimate.NONE;
+    double falseShiftNs;
 
     Gateway(
         ClockSummary summary, ErrorModel model, double vote, double pathVariance, int groupIndex) {
@@ -135,7 +136,10 @@ final class ErrorFitter {
 
   /** Returns an estimate for each gateway that has a baseline, by gateway identifier. */
   static Map<Integer, MarketFit.Estimate> estimateErrors(
-      Collection<ClockSummary> summaries, Set<Integer> referenceIds) {
+      Collection<ClockSummary> summaries,
+      Set<Integer> referenceIds,
+      long marketOffsetNs,
+      long commonShiftNs) {
     List<PathGroup> groups =
         PathGroup.findGroups(
             summaries.stream()
@@ -146,8 +150,9 @@ final class ErrorFitter {
     List<Gateway> typical =
         new ErrorFitter(groups, referenceIds, TYPICAL_CLOCKS).fitGateways(skewShares, true);
     // A fit that presumes good clocks would take a small market's wide clocks for hidden skews.
-    List<Gateway> conservativeFits =
-        new ErrorFitter(groups, referenceIds, GOOD_CLOCKS).fitGateways(skewShares, false);
+    var conservative = new ErrorFitter(groups, referenceIds, GOOD_CLOCKS);
+    List<Gateway> conservativeFits = conservative.fitGateways(skewShares, false);
+    conservative.workers.forEach(each -> findFalseShift(each, marketOffsetNs, commonShiftNs));
     Map<Integer, MarketFit.Estimate> estimates = new HashMap<>();
     for (int index = 0; index < conservativeFits.size(); index++) {
       double errorNs = conservativeFits.get(index).model.findQuantileNs(0.5);
@@ -160,9 +165,28 @@ final class ErrorFitter {
       long baselineId = gateway.summary.path().baselineId();
       estimates.put(
           gateway.summary.gatewayId(),
-          new MarketFit.Estimate(baselineId, Math.round(errorNs + bias.valueNs()), deviationNs));
+          new MarketFit.Estimate(
+              baselineId,
+              Math.round(errorNs + bias.valueNs() - conservativeFits.get(index).falseShiftNs),
+              deviationNs));
     }
     return estimates;
+  }
+
+  /**
+   * A worker's firms can share a shift against the other firms although their clocks agree, as when
+   * they log on after a common step. Their centre then differs by the opposite amount.
+   */
+  private static void findFalseShift(
+      List<Gateway> worker, long marketOffsetNs, long commonShiftNs) {
+    double shiftNs =
+        findMedian(worker, each -> each.summary.path().shiftNs()).valueNs - commonShiftNs;
+    double centreNs =
+        worker.get(0).centre.valueNs + getCommonOffsetNs(worker) - marketOffsetNs + commonShiftNs;
+    if (Math.abs(shiftNs) > ErrorModel.TYPICAL_ERROR_NS
+        && Math.abs(centreNs + shiftNs) < Math.min(Math.abs(centreNs), Math.abs(shiftNs))) {
+      worker.forEach(each -> each.falseShiftNs = shiftNs);
+    }
   }
 
   /** With {@code isSkewFitted}, also updates {@code skewShares}, the shares of hidden skews. */

@@ -269,7 +269,7 @@ public final class GatewayClockEstimator {
         underlyingStatus,
         createKnots(),
         (int) Math.min(deviationNs, (double) settings.maxWindowNs()),
-        (int) Math.min(estimator.getSlewDeviationNs(), (double) settings.maxWindowNs()),
+        (int) Math.min(estimator.getFaultDeviationNs(), (double) settings.maxWindowNs()),
         decayedOrderCount * 1e9 / ORDER_RATE_TIME_CONSTANT_NS,
         underlyingStatus == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
         isPenaltyWaived(),

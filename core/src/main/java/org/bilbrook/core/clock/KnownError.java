@@ -19,9 +19,11 @@ public record KnownError(double shiftNs, double baselineNs, double halfRoundTrip
    * is taken to have changed by no more than the half round trip.
    *
    * @param offsetNs the new baseline, net of the market offset
+   * @param currentOffsetNs the same, net of the latest market offset
    * @param toleranceNs how far two baselines of one clock on one connection can differ
    */
-  double inferShiftNs(double offsetNs, double newHalfRoundTripNs, double toleranceNs) {
+  double inferShiftNs(
+      double offsetNs, double currentOffsetNs, double newHalfRoundTripNs, double toleranceNs) {
     if (halfRoundTripNs == 0) {
       return 0;
     }
@@ -38,8 +40,12 @@ public record KnownError(double shiftNs, double baselineNs, double halfRoundTrip
     }
     // A clock that has moved can still be drifting, so a small change is not taken for the path's.
     boolean hasMoved = Math.abs(shiftNs) > ErrorModel.TYPICAL_ERROR_NS;
-    return Math.abs(changeNs) > toleranceNs + (hasMoved ? 0 : MAX_FLOW_DIFFERENCE_NS)
-        ? shiftNs + changeNs
-        : shiftNs;
+    if (Math.abs(changeNs) <= toleranceNs + (hasMoved ? 0 : MAX_FLOW_DIFFERENCE_NS)) {
+      return shiftNs;
+    }
+    // The market offset of either baseline can have been wrong. A first logon would pass as right.
+    boolean isApparentlyRight =
+        Math.abs(currentOffsetNs) < Math.abs(currentOffsetNs - shiftNs - changeNs);
+    return isApparentlyRight ? 0 : shiftNs + changeNs;
   }
 }

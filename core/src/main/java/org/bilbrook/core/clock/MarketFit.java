@@ -62,12 +62,13 @@ public final class MarketFit {
   public static MarketFit fitMarket(
       Collection<ClockSummary> summaries, long utcOffsetNs, Set<Integer> referenceIds) {
     MarketOffset offset = MarketOffset.electOffset(summaries, utcOffsetNs);
+    long commonShiftNs = offset.findCommonShiftNs(summaries);
     return new MarketFit(
         offset,
         utcOffsetNs,
-        offset.findCommonShiftNs(summaries),
+        commonShiftNs,
         true,
-        ErrorFitter.estimateErrors(summaries, referenceIds));
+        ErrorFitter.estimateErrors(summaries, referenceIds, offset.offsetNs(), commonShiftNs));
   }
 
   /** Fits a market without reference gateways. */

@@ -25,4 +25,10 @@ final class Numbers {
   static double square(double value) {
     return value * value;
   }
+
+  /** Falls from 1 to 0, and is 1/2 at {@code limit}. It is polynomial, as real tails are. */
+  static double computeInlierWeight(double value, double limit) {
+    double ratio = square(value / limit);
+    return 1 / (1 + ratio * ratio * ratio);
+  }
 }

@@ -28,6 +28,9 @@ final class OffsetEstimator {
   /** An extent, in deviations, that jitter of any usual shape reaches and a true bound includes. */
   private static final double CERTAIN_EXTENT = 1.7;
 
+  /** At this error, a clock is as likely to have lost its synchronization as not. */
+  private static final double MAX_SYNCHRONIZED_ERROR_NS = 6 * ErrorModel.TYPICAL_ERROR_NS;
+
   final JitterModel jitter = new JitterModel();
   final ReadingTracker readings = new ReadingTracker(jitter);
 
@@ -171,6 +174,7 @@ final class OffsetEstimator {
       inheritedShiftNs =
           inherited.inferShiftNs(
               baseline.getOffsetNs() + settledCommonErrorNs,
+              baseline.getOffsetNs() + getCommonErrorNs(),
               baseline.getDelayNs(),
               2 * (marketBoundNs + 2 * baseline.getNoiseNs()));
     }
@@ -219,6 +223,16 @@ final class OffsetEstimator {
   /** Returns the part of {@link #getDeviationNs()} that is the slew's. */
   double getSlewDeviationNs() {
     return Math.sqrt(baseline.computeSlewVariance());
+  }
+
+  /**
+   * Returns the part of {@link #getDeviationNs()} that a synchronized clock does not have: the
+   * slew's, and the baseline's as far as that is far from market time.
+   */
+  double getFaultDeviationNs() {
+    double errorNs = clampToBracket(getErrorNs(), Double.POSITIVE_INFINITY) - getShiftNs();
+    double faultShare = 1 - Numbers.computeInlierWeight(errorNs, MAX_SYNCHRONIZED_ERROR_NS);
+    return Math.hypot(getSlewDeviationNs(), faultShare * baselineDeviationNs);
   }
 
   /** Returns how far the clock has moved from its first baseline. */
@@ -358,6 +372,7 @@ final class OffsetEstimator {
     if (estimate != null && estimate.baselineId() == baselineId) {
       baselineErrorNs = (double) estimate.errorNs();
       baselineDeviationNs = estimate.deviationNs();
+      baseline.setEstimate(baselineErrorNs, baselineDeviationNs);
     }
   }
 

@@ -63,6 +63,7 @@ final class OffsetFilter {
   private Hypothesis best = new Hypothesis();
   private double meanLikelihood;
   private double queueingNs;
+  private double softnessNs;
   private double timeNs;
   private long blockCount;
 
@@ -129,8 +130,10 @@ final class OffsetFilter {
     selectBest();
     learnQueueing(uplink);
     learnQueueing(downlink);
-    queueingNs =
-        (best.computeResidualNs(uplink, timeNs) + best.computeResidualNs(downlink, timeNs)) / 2;
+    double uplinkNs = best.computeResidualNs(uplink, timeNs);
+    double downlinkNs = best.computeResidualNs(downlink, timeNs);
+    queueingNs = (uplinkNs + downlinkNs) / 2;
+    softnessNs = Numbers.clamp(Math.min(uplinkNs, downlinkNs), 0, Math.abs(uplinkNs - downlinkNs));
     clearBlock();
     return true;
   }
@@ -157,6 +160,14 @@ final class OffsetFilter {
   /** Returns by how much the last block's half round trip exceeded {@link #getDelayNs()}. */
   double getQueueingNs() {
     return queueingNs;
+  }
+
+  /**
+   * Returns how far the last block missed both floors, as far as its two directions differ. Where
+   * that is usual, a change of the queueing can pass for a slew.
+   */
+  double getSoftnessNs() {
+    return softnessNs;
   }
 
   /** Returns the variance of the offset plus the asymmetry, which transits do determine. */

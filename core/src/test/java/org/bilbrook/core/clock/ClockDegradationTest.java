@@ -8,8 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
-import java.util.stream.LongStream;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,19 +115,8 @@ class ClockDegradationTest {
 
   /** A tunnelled path has no sharp floor, and the fits move by several times the clock's error. */
   @Test
-  @ExpectedFailure("journal/bug-filter-misreads-path-changes.md")
-  void softDelayFloorDoesNotMakeGoodClockWorseInRareCase() {
-    assertSoftFloorMovesNoClock(84, 98);
-  }
-
-  @Test
   void softDelayFloorDoesNotMakeGoodClockWorse() {
-    assertSoftFloorMovesNoClock(
-        LongStream.range(0, 100).filter(seed -> seed != 84 && seed != 98).toArray());
-  }
-
-  private static void assertSoftFloorMovesNoClock(long... seeds) {
-    for (long seed : seeds) {
+    for (long seed = 0; seed < 100; seed++) {
       SimulatedGateway gateway = createGateway(seed);
       double phaseS = 100 * gateway.random.nextDouble();
       gateway.uplinkUs = timeS -> 500 + drawSoftDelayUs(gateway, timeS + phaseS);

@@ -92,6 +92,25 @@ class CommonMovementTest {
     assertFinalState(addDistantGateway(0), ClockStatus.HEALTHY);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {-700, 700})
+  void workerWhoseFirmsLogOnAfterCommonStepHasTheSameCorrections(double stepUs) {
+    var twoWorkers = new SimulatedMarket(3, 2);
+    for (int index = 0; index < 8; index++) {
+      twoWorkers.addGateway(0, 0, 20, 400).offsetUs = timeS -> timeS < 4 ? 0 : stepUs;
+    }
+    twoWorkers.runFor(8);
+    for (int index = 0; index < 4; index++) {
+      twoWorkers.addGateway(1, stepUs, 20, 400);
+    }
+    twoWorkers.runFor(8);
+
+    long expectedNs = twoWorkers.gateways.get(0).estimator.getCorrectionNs();
+    for (SimulatedGateway gateway : twoWorkers.gateways) {
+      assertEquals((double) expectedNs, (double) gateway.estimator.getCorrectionNs(), 10_000);
+    }
+  }
+
   /** One peer steps a block before the other four. */
   @Test
   void staggeredStepOfPeersDoesNotOscillateCorrections() {

@@ -80,7 +80,7 @@ class GoodClockTest {
 
     market.gateways.forEach(each -> assertTrue(Double.isNaN(each.firstFlagTimeS)));
     assertTrue(market.maxIntervalGapNs <= 0, "maxIntervalGapNs " + market.maxIntervalGapNs);
-    gateway.assertBoundIsNarrow();
+    gateway.assertBoundIsNarrow(30 * slewPpm);
   }
 
   @Test

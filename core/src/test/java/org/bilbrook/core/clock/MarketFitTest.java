@@ -12,7 +12,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,20 +57,8 @@ class MarketFitTest {
     assertHealthy(gateways.subList(0, 1), 10);
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-filter-misreads-path-changes.md")
-  void shorterDownlinkKeepsCorrection() {
-    routeChangeOfOneFlowFlagsNobodyAndLeavesNoLead(0, -150);
-  }
-
-  @Test
-  @ExpectedFailure("journal/bug-filter-misreads-path-changes.md")
-  void shorterAndSkewedRouteKeepsCorrection() {
-    routeChangeOfOneFlowFlagsNobodyAndLeavesNoLead(150, -180);
-  }
-
   @ParameterizedTest
-  @CsvSource({"-100, 100", "100, -100", "-100, 150", "3000, 0"})
+  @CsvSource({"-100, 100", "100, -100", "-100, 150", "3000, 0", "0, -150", "150, -180"})
   void routeChangeOfOneFlowFlagsNobodyAndLeavesNoLead(
       double uplinkChangeUs, double downlinkChangeUs) {
     addGateways(22, 45);
@@ -407,7 +394,7 @@ class MarketFitTest {
     runWarmUp();
 
     gateways.forEach(gateway -> assertTrue(gateway.estimator.getBoundNs() > 2_000_000));
-    gateways.forEach(SimulatedGateway::assertBoundIsNarrow);
+    gateways.forEach(gateway -> gateway.assertBoundIsNarrow(-1_900));
   }
 
   /** Large frames or another client make a round trip a little longer than its peers'. */

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.Set;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Backdating by 200 us at five orders a second. */

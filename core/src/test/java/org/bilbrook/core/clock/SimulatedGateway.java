@@ -18,6 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class SimulatedGateway {
   static final long EPOCH_NS = 1_800_000_000_000_000_000L;
 
+  /** The widest report of the good clocks with which the tests surround a gateway. */
+  private static final double PEER_REPORT_US = 45;
+
   final Random random;
   final int gatewayId;
   WorkerClocks worker;
@@ -170,19 +173,30 @@ final class SimulatedGateway {
     return boundSumUs / orderCount;
   }
 
-  /** Asserts that the bound is within 25% of what the report and the last two probes prove. */
+  /**
+   * Asserts {@link #assertBoundIsNarrow(double)} in a market whose firms agree with market time.
+   */
   void assertBoundIsNarrow() {
-    double correctionNs = (double) estimator.getCorrectionNs();
+    assertBoundIsNarrow(0);
+  }
+
+  /**
+   * Asserts that the bound is within 25% of what the report and the last two probes prove, with a
+   * correction of at most the clock's error. The limit uses only injected values.
+   *
+   * @param firmsOffsetUs the injected offset of the firms' time from market time
+   */
+  void assertBoundIsNarrow(double firmsOffsetUs) {
+    double errorNs = 1e3 * Math.abs(offsetUs.applyAsDouble(timeS) - firmsOffsetUs);
     double causalNs =
-        Math.max(probeRadiusNs, previousProbeRadiusNs)
-            + Math.abs(correctionNs - 1e3 * offsetUs.applyAsDouble(timeS))
-            + 8e3 * jitterUs.applyAsDouble(timeS)
-            + nodeBoundNs;
-    long reportNs =
-        probe.getReportedBoundNs()
-            + Math.abs(estimator.getCorrectionNs() - worker.getFit().getMarketOffsetNs())
-            + worker.getFit().getBoundMarginNs();
-    double limitNs = 1.25 * Math.max(causalNs, (double) reportNs);
+        Math.max(probeRadiusNs, previousProbeRadiusNs) + 8e3 * jitterUs.applyAsDouble(timeS);
+    // This clock's own path and report confine the firms' time.
+    double reportUs = Math.max(0, reportedBoundUs.applyAsDouble(timeS));
+    double marginUs =
+        Math.max(uplinkUs.applyAsDouble(timeS), downlinkUs.applyAsDouble(timeS))
+            + Math.min(reportUs, PEER_REPORT_US);
+    double limitNs =
+        1.25 * (Math.max(causalNs, 1e3 * (reportUs + marginUs)) + errorNs + nodeBoundNs);
     assertTrue(
         estimator.getBoundNs() <= limitNs,
         "bound " + estimator.getBoundNs() + " ns exceeds " + limitNs + " ns");

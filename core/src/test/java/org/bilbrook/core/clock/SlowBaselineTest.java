@@ -16,9 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A clock that is 500 us slow from its logon and reports 20 us, among eleven correct clocks. */
 class SlowBaselineTest {
-  /** 2% of the error. A penalty that excluded any lead would lose most close races. */
-  private static final long MAX_LEAD_NS = 10_000;
-
   private final SimulatedMarket market = new SimulatedMarket(3, 1);
   private final SimulatedGateway gateway = market.addGateway(0, -500, 20, 180);
 
@@ -69,7 +66,6 @@ class SlowBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-filter-misreads-path-changes.md")
   void repairLargerThanTrackedShiftEndsFlag() {
     addSharedJitter(241);
     gateway.isMonotonicDisciplined = true;
@@ -169,7 +165,7 @@ class SlowBaselineTest {
     double endS = market.getTimeS() + durationS;
     while (market.getTimeS() < endS) {
       long leadNs = 500_000 + gateway.estimator.getErrorNs() - computePenaltyNs();
-      assertTrue(leadNs <= MAX_LEAD_NS, "leadNs is " + leadNs + " at " + market.getTimeS() + " s");
+      assertTrue(leadNs <= 0, "leadNs is " + leadNs + " at " + market.getTimeS() + " s");
       market.runFor(0.25);
     }
   }
