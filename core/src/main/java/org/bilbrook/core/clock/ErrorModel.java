@@ -13,10 +13,16 @@ final class ErrorModel {
   /** Deviations of the classes of clock whose shares are fitted to the market. */
   private static final double[] CLASS_DEVIATIONS_NS = {3_000, 9_000, 22_000, 50_000};
 
-  static final int CLASS_COUNT = CLASS_DEVIATIONS_NS.length;
+  /** The last class is that of clocks whose errors are as large as their reports allow. */
+  static final int CLASS_COUNT = CLASS_DEVIATIONS_NS.length + 1;
 
-  /** A bound covers the worst case, so no class's deviation exceeds this share of it. */
-  private static final double LIMIT_SHARE = 0.45;
+  /**
+   * A report that allows a larger deviation is a worst case, which says nothing about the error.
+   */
+  private static final double MAX_TIGHT_DEVIATION_NS = 60_000;
+
+  /** The part of a report that covers wander and the jitter's tail, and not a steady error. */
+  private static final double REPORT_ALLOWANCE_NS = 7_000;
 
   // Clocks far outside every class, and those that are not synchronized at all.
   private static final double OUTLIER_PROBABILITY = 0.01;
@@ -90,10 +96,16 @@ final class ErrorModel {
     componentCount = 0;
     weightSum = 0;
     precisionSum = 0;
-    double maxDeviationNs = Math.max(CLASS_DEVIATIONS_NS[0], LIMIT_SHARE * path.errorLimitNs());
-    for (int index = 0; index < CLASS_COUNT; index++) {
+    double maxDeviationNs =
+        Math.max(CLASS_DEVIATIONS_NS[0], estimateDeviationNs(path.errorLimitNs()));
+    for (int index = 0; index < CLASS_COUNT - 1; index++) {
       addClock(classShares[index], 0, Math.min(maxDeviationNs, CLASS_DEVIATIONS_NS[index]));
     }
+    boolean isReportTight = maxDeviationNs < MAX_TIGHT_DEVIATION_NS;
+    addClock(
+        isReportTight ? classShares[CLASS_COUNT - 1] : 0,
+        0,
+        Math.min(maxDeviationNs, MAX_TIGHT_DEVIATION_NS));
     // A report that a shift has exceeded may never have been true.
     double outlierNs = Math.max(maxDeviationNs, Math.abs(path.shiftNs()) - path.errorLimitNs());
     addClock(OUTLIER_PROBABILITY, 0, Math.min(outlierNs, OUTLIER_DEVIATION_NS));
@@ -101,6 +113,11 @@ final class ErrorModel {
     if (Math.abs(path.shiftNs()) > CLASS_DEVIATIONS_NS[1]) {
       addClock(REPAIR_PROBABILITY, -path.shiftNs(), Math.min(maxDeviationNs, TYPICAL_ERROR_NS));
     }
+  }
+
+  /** Returns the deviation of a steady error that is uniform within what {@code limitNs} leaves. */
+  static double estimateDeviationNs(double limitNs) {
+    return Math.max(limitNs / 6, (limitNs - REPORT_ALLOWANCE_NS) / Math.sqrt(3));
   }
 
   double getClassProbability(int classIndex) {

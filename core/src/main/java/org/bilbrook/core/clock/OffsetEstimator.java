@@ -22,8 +22,8 @@ final class OffsetEstimator {
   /** A host's two clocks differ by at most this rate, unless one is stepped or slewed. */
   private static final double MAX_OSCILLATOR_RATE = 200e-6;
 
-  /** The slew's variance covers the noisiest blocks. The mean square error is this share of it. */
-  private static final double TYPICAL_SLEW_VARIANCE_SHARE = 0.3;
+  /** The filters' variances cover a restless clock. The mean square error is this share of them. */
+  private static final double TYPICAL_VARIANCE_SHARE = 0.2;
 
   /** An extent, in deviations, that jitter of any usual shape reaches and a true bound includes. */
   private static final double CERTAIN_EXTENT = 1.7;
@@ -213,10 +213,9 @@ final class OffsetEstimator {
   /** Returns the standard deviation of the estimated error's own error. */
   double getDeviationNs() {
     double baselineNs =
-        Math.min(baselineDeviationNs, Math.max(baselineBoundNs, Math.abs(getErrorNs())) / 2);
+        Math.min(baselineDeviationNs, Math.max(baselineBoundNs, Math.abs(getErrorNs())) / 1.5);
     return Math.sqrt(
-        readings.getOffsetVariance()
-            + TYPICAL_SLEW_VARIANCE_SHARE * baseline.computeSlewVariance()
+        TYPICAL_VARIANCE_SHARE * (readings.getOffsetVariance() + baseline.computeSlewVariance())
             + baselineNs * baselineNs);
   }
 

@@ -155,7 +155,17 @@ class ScenarioSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"even-no-report", "uneven-40", "uneven-200-no-report", "hidden-skew"})
+  @ValueSource(
+      strings = {
+        "even-no-report",
+        "uneven-40",
+        "uneven-200",
+        "uneven-200-no-report",
+        "ptp-uneven-40",
+        "hidden-skew",
+        "zone-bias-reference",
+        "overloaded-host"
+      })
   void probabilitiesAreCalibrated(String caseName) {
     SweepResult result = SweepResult.simulateKind(ClockCase.findCases(caseName).getFirst(), 11, 2);
 
