@@ -9,7 +9,7 @@ package org.bilbrook.client.selection;
 public record ServerProgress(long epoch, long term, long positionNs) {
   /** Terms are comparable only within an epoch. */
   boolean isBefore(ServerProgress other) {
-    return epoch == other.epoch && term != other.term
+    return (epoch == other.epoch && term != other.term)
         ? term < other.term
         : positionNs < other.positionNs;
   }
