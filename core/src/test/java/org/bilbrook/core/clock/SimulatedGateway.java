@@ -18,9 +18,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class SimulatedGateway {
   static final long EPOCH_NS = 1_800_000_000_000_000_000L;
 
-  /** The widest report of the good clocks with which the tests surround a gateway. */
-  private static final double PEER_REPORT_US = 45;
-
   final Random random;
   final int gatewayId;
   WorkerClocks worker;
@@ -32,9 +29,10 @@ final class SimulatedGateway {
   /** Whether it is fitted regularly, among the baselines of good clocks on its first path. */
   boolean isFitted;
 
-  /** Whether its probes have raw time. */
-  boolean hasRawTime;
+  /** Whether it echoes the timestamps of a standby connection, whose route never changes. */
+  boolean hasStandby;
 
+  private double standbySendS;
   private double fitDueS;
 
   DoubleUnaryOperator offsetUs = timeS -> 20;
@@ -91,11 +89,6 @@ final class SimulatedGateway {
   private double echoArrivalS;
   private double replyArrivalS = -0.5e-3;
   private double arrivalS;
-
-  // How far the clock can be from the ends of the last two probes' own brackets.
-  private double probeRadiusNs;
-  private double previousProbeRadiusNs;
-
   private long watermarkNs = Long.MIN_VALUE;
 
   SimulatedGateway(long seed) {
@@ -146,6 +139,7 @@ final class SimulatedGateway {
   /** Has no frames or orders until {@code endS}, when the reply to a logon arrives. */
   void skipUntil(double endS) {
     timeS = Math.max(timeS, endS);
+    standbySendS = timeS;
     replyArrivalS = timeS;
     replyTimeS = timeS - drawDelayS(downlinkUs, downlinkQueueingUs);
   }
@@ -173,30 +167,20 @@ final class SimulatedGateway {
     return boundSumUs / orderCount;
   }
 
-  /**
-   * Asserts {@link #assertBoundIsNarrow(double)} in a market whose firms agree with market time.
-   */
+  /** Asserts that the bound is within 25% of what the report and the last probe alone prove. */
   void assertBoundIsNarrow() {
-    assertBoundIsNarrow(0);
-  }
-
-  /**
-   * Asserts that the bound is within 25% of what the report and the last two probes prove, with a
-   * correction of at most the clock's error. The limit uses only injected values.
-   *
-   * @param firmsOffsetUs the injected offset of the firms' time from market time
-   */
-  void assertBoundIsNarrow(double firmsOffsetUs) {
-    double errorNs = 1e3 * Math.abs(offsetUs.applyAsDouble(timeS) - firmsOffsetUs);
+    double correctionNs = (double) estimator.getCorrectionNs();
     double causalNs =
-        Math.max(probeRadiusNs, previousProbeRadiusNs) + 8e3 * jitterUs.applyAsDouble(timeS);
-    // This clock's own path and report confine the firms' time.
-    double reportUs = Math.max(0, reportedBoundUs.applyAsDouble(timeS));
-    double marginUs =
-        Math.max(uplinkUs.applyAsDouble(timeS), downlinkUs.applyAsDouble(timeS))
-            + Math.min(reportUs, PEER_REPORT_US);
-    double limitNs =
-        1.25 * (Math.max(causalNs, 1e3 * (reportUs + marginUs)) + errorNs + nodeBoundNs);
+        1e9 * Math.max(arrivalS - timeS, echoArrivalS - echoTimeS)
+            + CausalBracket.MAX_SLEW_RATE * probe.getHeldNs()
+            + Math.abs(correctionNs - 1e3 * offsetUs.applyAsDouble(timeS))
+            + 8e3 * jitterUs.applyAsDouble(timeS)
+            + nodeBoundNs;
+    long reportNs =
+        probe.getReportedBoundNs()
+            + Math.abs(estimator.getCorrectionNs() - worker.getFit().getMarketOffsetNs())
+            + worker.getFit().getBoundMarginNs();
+    double limitNs = 1.25 * Math.max(causalNs, (double) reportNs);
     assertTrue(
         estimator.getBoundNs() <= limitNs,
         "bound " + estimator.getBoundNs() + " ns exceeds " + limitNs + " ns");
@@ -229,6 +213,7 @@ final class SimulatedGateway {
               0,
               0,
               0,
+              0,
               0);
       summaries.add(new ClockSummary(id, ClockStatus.HEALTHY, own.jitterKnotsNs(), 0, 0, 0, path));
     }
@@ -249,18 +234,10 @@ final class SimulatedGateway {
         readClockNs(timeS),
         monotonicNs,
         toNs(echoTimeS) + nodeErrorNs,
-        hasRawTime
-            ? readRawNs(timeS) - readRawNs(echoArrivalS)
-            : monotonicNs - readMonotonicNs(echoArrivalS),
+        monotonicNs - readMonotonicNs(echoArrivalS),
         boundUs < 0 ? Probe.NO_BOUND : Math.round(boundUs * 1e3),
         stepCount);
-    probe.setRawMonotonicNs(hasRawTime ? readRawNs(timeS) : Probe.NO_RAW_TIME);
     arrivalS = Math.max(arrivalS, timeS + drawDelayS(uplinkUs, uplinkQueueingUs));
-    previousProbeRadiusNs = probeRadiusNs;
-    probeRadiusNs =
-        1e9 * Math.max(arrivalS - timeS, echoArrivalS - echoTimeS)
-            + (hasRawTime ? CausalBracket.MAX_RATE_ERROR : CausalBracket.MAX_SLEW_RATE)
-                * probe.getHeldNs();
     if (echoTimeS == replyTimeS) {
       replyTimeS = arrivalS + 10e-6;
       replyArrivalS = replyTimeS + drawDelayS(downlinkUs, downlinkQueueingUs);
@@ -271,6 +248,11 @@ final class SimulatedGateway {
       worker.advanceTo(toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
     }
     estimator.addProbe(probe, toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
+    if (hasStandby && timeS > standbySendS + 1e-3) {
+      double standbyArrivalS = standbySendS + (80 + 10 * random.nextExponential()) / 1e6;
+      estimator.addStandbyEcho(toNs(standbySendS), readMonotonicNs(standbyArrivalS));
+      standbySendS += GatewayClockEstimator.STANDBY_INTERVAL_NS / 1e9;
+    }
     if (orderProbability < 1 && random.nextDouble() >= orderProbability) {
       return;
     }
@@ -322,13 +304,9 @@ final class SimulatedGateway {
   }
 
   private long readMonotonicNs(double atS) {
-    return isMonotonicDisciplined
-        ? monotonicOriginNs + Math.round(atS * 1e9 + 1e3 * offsetUs.applyAsDouble(atS))
-        : readRawNs(atS);
-  }
-
-  private long readRawNs(double atS) {
-    return monotonicOriginNs + Math.round(atS * 1e9 + 1e9 * atS * monotonicRateError);
+    double errorNs =
+        isMonotonicDisciplined ? 1e3 * offsetUs.applyAsDouble(atS) : 1e9 * atS * monotonicRateError;
+    return monotonicOriginNs + Math.round(atS * 1e9 + errorNs);
   }
 
   static long toNs(double atS) {

@@ -28,8 +28,7 @@ class ResidualQuantilesTest {
     }
 
     int[] knotsNs =
-        ResidualQuantiles.addOffsetError(
-            ResidualQuantiles.reassignJitter(jitterKnotsNs, ordersPerSecond), offsetDeviationNs);
+        ResidualQuantiles.computeQuantiles(jitterKnotsNs, ordersPerSecond, offsetDeviationNs);
 
     for (int i = 0; i < knotsNs.length; i++) {
       int knotNs = knotsNs[i];
