@@ -24,6 +24,10 @@ can permit only one of the two restarts.
 The same holds for five replicas with C and D suspended. A, B and E must restart without them. But B, C, D and E could have
 committed after A was declared lost, and the disks of B and E could have been put back, which five replicas must tolerate.
 
+Execution 2 needs the declared disk to return. The command permits that, since it requires only that the process has ended. Starting A on an
+empty disk promises more, that the old disk is gone: its return then counts as a second damaged disk.
+`SuspensionLimitTest` checks the bound of this [limit](../docs/concepts/limits.md#a-majority-that-needs-a-suspended-replica).
+
 So the two open cases exclude each other, and no rule fixes both:
 
 | C was suspended | A and B restart without an operator | B and C restart once A is declared lost |

@@ -1,13 +1,14 @@
 # A rollback of every disk keeps the epoch
 
-Partly fixed. Known from the [design of epochs](log-epochs.md).
+Fixed wherever a witness exists, by [lineages and receipts](rollback-witnesses.md); the rest is a
+[limit in principle](../docs/concepts/limits.md#a-rollback-without-a-witness). Known from the [design of epochs](log-epochs.md).
 
 **Symptom.** Every replica's disk is put back to an old copy and every node restarts. The later orders are lost, and their
 sequence numbers are assigned again in the same epoch. On real processes, 51 to 55 were acknowledged twice.
 
 **Cause.** Only the memory of ingresses and relays knew of the later commits.
 
-**Fix.** Each ingress stores the epoch, index and horizon of the last commit that it has seen, and reports them after a restart.
+**The fix of 0.3.0,** since replaced. Each ingress stores the epoch, index and horizon of the last commit that it has seen, and reports them after a restart.
 
 - A replica uses the report only in that epoch, so a restore, a forced recovery and a new cluster ignore it.
 - The index alone is not enough, since the replicas can start first and grow past it. Nor is the term: a start on the copies
@@ -33,7 +34,7 @@ Three more cases were found by reading, and fixed:
 **Cost.** While the market trades, each ingress replaces one small file every 100 ms. `SourceHeartbeat` is 33 bytes longer,
 `Outcomes` 8, and a snapshot up to 13 KiB. Moving the old logs back after a restore has started needs a forced recovery.
 
-**What stays open.**
+**What that left open.** Relays and gateways now witness the first and the last case, and the last 200 ms take the place of the second.
 
 - The ingresses' disks are rolled back too, as with snapshots of whole hosts. No fix is possible. Take the copies during a
   power loss: a start directly after it and a start after the rollback have the same disks, and the first must continue the
@@ -47,4 +48,4 @@ Three more cases were found by reading, and fixed:
 To go back deliberately, use `log restore`, which starts a new epoch.
 
 **Tests.** `RollbackTest`, `RollbackDetectorTest`, `RecoveryTest.lossThatOneReplicaDetectsStopsAllUntilForcedRecovery`.
-`OpenLogBugsTest.rollbackOfEveryDiskEndsEpoch`, an expected failure, has no report from an ingress, like each open case.
+`OpenLogBugsTest.rollbackOfEveryDiskEndsEpoch`, an expected failure, has no witness.

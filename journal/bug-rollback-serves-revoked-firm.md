@@ -1,6 +1,6 @@
 # A relay served a firm whose revocation a rollback had lost
 
-Partly fixed. Found by an independent model tester of the operator's tools.
+Fixed. Found by an independent model tester of the operator's tools.
 
 **Symptom.** Every replica's disk was rolled back to before a revocation. The replicas and a relay started first, and the revoked firm read the feed.
 It could still replay after the ingress had revealed the rollback.
@@ -21,8 +21,9 @@ In the tester's script, the revoked firm read 200 records after the ingress's st
 
 **Cost.** The admin `Heartbeat` is one byte longer. No firm can replay from a known loss until the operator's `halt`.
 
-**What stays open.** The firm can read the feed until an ingress with the evidence connects. Up to then the replicas cannot tell the rollback
-from a restart; see `OpenLogBugsTest.rollbackOfEveryDiskEndsEpoch`.
+**Second fix.** The firm could still read the feed until an ingress connected. Each relay is now [a witness](rollback-witnesses.md) itself, and gets no
+list of firms from a log that lacks a commit that it has seen.
 
-**Tests.** `RollbackTest.relayServesNoFeedAfterLateIngressRevealsRollback`, which now runs the registry's publishers and a subscriber,
+**Tests.** `RollbackTest.relaysThatStartBeforeIngressesServeNoFeed`, `RollbackTest.relayThatSawLostCommitNeverLoadsOldRegistry`,
+`RollbackTest.relayServesNoFeedAfterLateIngressRevealsRollback`, which now runs the registry's publishers and a subscriber,
 `RollbackTest.relayEndsOpenSessionAtReportedLoss`, `LostCommitRegistryTest` and `RecoveryGateTest.commitIsMissingOnlyIfMajorityLacksSameCommit`.

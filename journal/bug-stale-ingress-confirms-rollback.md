@@ -1,5 +1,7 @@
 # After a rollback, `kept_sequence` covered lost orders
 
+Fixed. [Lineages](rollback-witnesses.md) replaced the mechanism below, and closed its limits and both open cases:
+`RollbackTest.keptSequenceIncludesTermsThatRevealingIngressMissed` and `RolledBackLogTest.recoveryThatIsRepeatedFromCopyOfLogExcludesOrdersAfterRollback`.
 Found by an independent model tester of the core.
 
 **Symptom.** One ingress was down from before a copy of the replicas' disks. Every disk was rolled back to that copy, and both ingresses started.
@@ -8,7 +10,7 @@ After the forced recovery, `kept_sequence` was 1,170, although the acknowledged 
 **Cause.** The stale ingress's last commit is in the old log, so its report releases [the held session ends](bug-status-overstates-kept-orders.md#after-a-rollback),
 and its orders are sequenced until the other ingress connects. `kept_sequence` was the end of the recovered log, which includes those records.
 
-**Fix.** Each replica remembers the ingresses' last reports, and `log recover` copies them to the replicas that have restarted since. The new leader
+**The fix of 0.3.0.** Each replica remembers the ingresses' last reports, and `log recover` copies them to the replicas that have restarted since. The new leader
 takes each reported commit that its log lacks, and searches the log for the first term that began after that commit's horizon.
 `kept_sequence` is the last record before the earliest such term. The later records stay in the feed. No stored format changes.
 
@@ -40,10 +42,10 @@ An independent model tester of the fix found both, and judged the replaced expec
 
 | Symptom | Cause and fix | Test |
 |---|---|---|
-| After a restore was undone, `kept_sequence` was 100 although all 1,100 orders survived | The ingress that revealed the epoch's end had been down before it, so later terms looked like a rollback's. **Open.** Reporting the next epoch's horizon in place of its own fixed this. But another tester then got 400 for 100, over lost orders, by repeating a recovery from a copy of the logs, so that was reverted. Reporting both horizons was not tried | `RollbackTest.keptSequenceIncludesTermsThatRevealingIngressMissed`, expected to fail |
+| After a restore was undone, `kept_sequence` was 100 although all 1,100 orders survived | The ingress that revealed the epoch's end had been down before it, so later terms looked like a rollback's. It stayed open. Reporting the next epoch's horizon in place of its own fixed this. But another tester then got 400 for 100, over lost orders, by repeating a recovery from a copy of the logs, so that was reverted. Reporting both horizons was not tried | `RollbackTest.keptSequenceIncludesTermsThatRevealingIngressMissed` |
 | After two rollbacks it was 400, although orders 101 to 200 were lost | Only the latest lost commit counted. Now all do | `RolledBackLogTest.keptSequenceExcludesOrdersAfterFirstOfTwoRollbacks` |
 
-**Also open.** With two ingresses, that repeated recovery gives a `kept_sequence` over lost orders with or without the reverted change. It has no test.
+**Also left open.** With two ingresses, that repeated recovery gave a `kept_sequence` over lost orders with or without the reverted change.
 
 ## Two leads from reading
 

@@ -1,6 +1,6 @@
 # Two live replicas of three do not trade if one is suspended
 
-Open. Known from the [design of suspension](suspension.md).
+A [limit in principle](../docs/concepts/limits.md#a-majority-that-needs-a-suspended-replica), whose bound `SuspensionLimitTest` checks. Known from the [design of suspension](suspension.md).
 
 **Symptom.** C is suspended, A fails, and C returns. B and C elect no leader until A returns.
 
@@ -13,6 +13,8 @@ would lose the order.
 record that resumes C must reach the disk of A, or A would still restart without C.
 
 Without suspension B and C could trade, but no replica could restart while another is down. That is the commoner case.
+
+[Witnesses](rollback-witnesses.md) do not decide it either: they lag a commit, and may all be down.
 
 **Remedy.** Bring A back, on an empty disk if need be. `log declare-lost` helps only if the suspension is
 [provisional](bug-declare-lost-beside-suspension.md). Even then C cannot substitute automatically: A may be only cut off, and

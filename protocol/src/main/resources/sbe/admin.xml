@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.admin" id="6" version="3" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.admin" id="6" version="4" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="CommandRequest" id="1" description="Operator to node">
@@ -27,5 +27,14 @@
   <sbe:message name="Heartbeat" id="5" description="Replica to subscriber">
     <field name="epoch" id="1" type="int64" description="Of the replica's log; 0 if unknown"/>
     <field name="hasLostCommit" id="2" type="uint8" description="1 while the replica knows that the log of that epoch has lost a commit"/>
+  </sbe:message>
+
+  <sbe:message name="LineageReport" id="6" description="Subscriber to every replica: before RegistrySubscription, and whenever it has added a lineage">
+    <data name="lineages" id="1" type="bytes" description="In the order in which their epochs began"/>
+  </sbe:message>
+
+  <sbe:message name="LineageUpdate" id="7" description="Leader to subscriber, every 50 ms while it commits">
+    <field name="epoch" id="2" type="int64" description="As in RegistryUpdate"/>
+    <data name="lineage" id="1" type="bytes" description="Only the last span if the connection's previous update had the same leadership"/>
   </sbe:message>
 </sbe:messageSchema>

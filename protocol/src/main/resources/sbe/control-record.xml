@@ -50,19 +50,28 @@
       <field name="nextGatewaySequence" id="3" type="int64"/>
     </group>
   </sbe:message>
-  <sbe:message name="RestorePointRecord" id="48" sinceVersion="3" description="In the first entry after a restore or forced recovery: the last sequence number that it kept">
+  <sbe:message name="RestorePointRecord" id="48" sinceVersion="3" description="In the first entry after a restore or forced recovery, and when a witness lowers it: the last sequence number that it kept">
     <field name="epoch" id="1" type="int64"/>
     <field name="keptSequence" id="2" type="int64"/>
+    <field name="baseEpoch" id="3" type="int64" sinceVersion="4" description="The last earlier epoch whose feed was open, or 0 if it is unknown"/>
   </sbe:message>
   <sbe:message name="ClockHistoryRecord" id="49" description="Replaces the known faults of a gateway's clock">
     <field name="gatewayId" id="1" type="uint16"/>
     <data name="history" id="2" type="bytes"/>
   </sbe:message>
-  <sbe:message name="HorizonSampleRecord" id="50" description="Only in a snapshot: the first entry of a term that advanced the horizon">
+  <sbe:message name="HorizonSampleRecord" id="50" description="Only in a snapshot of 0.3.0; ignored">
     <field name="epoch" id="1" type="int64"/>
     <field name="term" id="2" type="int64"/>
     <field name="entryIndex" id="3" type="int64"/>
     <field name="previousHorizonNs" id="4" type="int64" description="Of the entry before it; 0 if that has format version 1"/>
     <field name="horizonNs" id="5" type="int64"/>
+  </sbe:message>
+  <sbe:message name="LeadershipRecord" id="70" sinceVersion="4" description="In the first entry of each leadership">
+    <field name="leadershipId" id="1" type="int64" description="Random and positive"/>
+    <field name="logEpoch" id="2" type="int64"/>
+    <field name="publicEpoch" id="3" type="int64" description="The epoch in batches and logons. After an upgrade from 0.1.0 it is random, and differs from logEpoch"/>
+  </sbe:message>
+  <sbe:message name="LineageRecord" id="71" sinceVersion="4" description="Only in a snapshot, after the last LeadershipRecord">
+    <data name="lineage" id="1" type="bytes"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -50,7 +50,7 @@
     <field name="term" id="3" type="int64"/>
     <field name="lastTerm" id="4" type="int64"/>
     <field name="endPosition" id="5" type="int64"/>
-    <field name="observedPosition" id="6" type="int64" description="An ingress or a stored header shows the log committed to at least here"/>
+    <field name="observedPosition" id="6" type="int64" description="A witness or a stored header shows the log committed to at least here"/>
     <field name="damagedSegment" id="7" type="int64" description="The highest one, or -1; the leader ends it so that it can be repaired"/>
     <field name="flags" id="8" type="ReplicaFlags"/>
     <field name="epoch" id="9" type="EpochState"/>

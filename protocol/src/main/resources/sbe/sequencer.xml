@@ -47,11 +47,6 @@
     <field name="observedCommitIndex" id="2" type="int64" description="The highest commitIndex of any Outcomes received, or 0"/>
     <field name="isDraining" id="3" type="Flag" description="The source is about to stop, and asks its gateways to move"/>
     <field name="epoch" id="4" type="int64" description="Of the history that observedCommitIndex refers to"/>
-    <field name="observedHorizonNs" id="5" type="int64" description="The commitHorizonNs that came with observedCommitIndex, or 0"/>
-    <field name="storedEpoch" id="6" type="int64" description="The replica's epoch if this ingress has stored a commit of it, or 0"/>
-    <field name="storedCommitIndex" id="7" type="int64" description="The stored observedCommitIndex, or 0"/>
-    <field name="storedHorizonNs" id="8" type="int64" description="The stored observedHorizonNs, or 0"/>
-    <field name="hasStoredEpochEnded" id="9" type="Flag" description="This ingress has stored a commit of a later epoch than storedEpoch"/>
   </sbe:message>
   <sbe:message name="SourceResume" id="2" description="To the leader of the highest term, once per term and connection. Nothing below is sent until SourceAccepted">
     <field name="term" id="1" type="int64"/>
@@ -165,7 +160,6 @@
     <field name="resolvedFragmentNumber" id="1" type="int64" description="Fragments up to and including it need not be retained; may be below an earlier value"/>
     <field name="commitIndex" id="2" type="int64" description="The log index up to which the leader has applied"/>
     <field name="horizonNs" id="3" type="int64" description="Every accepted order with a lower sort key is committed. At least the horizon logged at commitIndex, and ahead of it in an idle market"/>
-    <field name="commitHorizonNs" id="4" type="int64" description="The horizon logged at commitIndex"/>
     <field name="sendTimeNs" id="5" type="int64" description="The leader's market time less its bound"/>
   </sbe:message>
   <sbe:message name="MarketFitUpdate" id="25">

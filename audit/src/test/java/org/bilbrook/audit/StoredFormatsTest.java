@@ -60,6 +60,16 @@ class StoredFormatsTest {
   }
 
   @Test
+  void opensFilesOfRelease030() throws IOException {
+    assertVerifies(RELEASE_0_3_0.resolve("log"), 158, 200);
+    assertVerifies(RELEASE_0_3_0.resolve("feed.recording"), 158, 200);
+    assertEquals("demo", Credentials.load(RELEASE_0_3_0.resolve("demo.credentials")).firm());
+    Path file = Files.copy(RELEASE_0_3_0.resolve("cluster.toml"), directory.resolve("0.3.0.toml"));
+    replaceText(file, "(?m)^# (\\w+ = )", "$1");
+    assertEquals(5, SettingsTables.loadCluster(file).getNodes().size());
+  }
+
+  @Test
   void refusesFutureLogRecordWithoutChangingMetadata() throws IOException {
     Path metadata = directory.resolve("log/metadata");
     byte[] expectedMetadata = Files.readAllBytes(metadata);

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether a replica leads and every node is ready
  * @param leader name of the leading replica with the current epoch and the highest term
  * @param committedSequence sequence number of the last committed order or result, on the leader
- * @param keptSequence last sequence number that the latest restore or forced recovery kept
+ * @param keptSequence last sequence number that the latest restore or forced recovery kept; null
+ *     while {@code missingWitnesses} is not empty
+ * @param missingWitnesses during a halt, the ingresses and relays that could still lower {@code
+ *     keptSequence}
  * @param halted whether orders are refused as {@code HALTED}
  * @param haltCause null unless {@code halted}
  * @param degradedGateways gateways whose clocks are flagged, as their ingresses report them
@@ -38,6 +41,7 @@ record ClusterStatus(
     @Nullable String leader,
     @Nullable Long committedSequence,
     @Nullable Long keptSequence,
+    List<String> missingWitnesses,
     boolean halted,
     @Nullable HaltCause haltCause,
     List<JsonNode> degradedGateways,
@@ -99,18 +103,25 @@ record ClusterStatus(
                   getReplicaLagBytes(node, leaderLog),
                   details));
         });
+    boolean isHalted = sequencer.map(status -> status.path("halted").asBoolean()).orElse(false);
+    Optional<Long> keptSequence =
+        sequencer
+            .map(status -> status.path("kept_sequence"))
+            .filter(JsonNode::isNumber)
+            .map(JsonNode::asLong);
+    List<String> missingWitnesses =
+        isHalted && keptSequence.isPresent()
+            ? listMissingWitnesses(replies, getHealth(leader.orElseThrow().getValue()))
+            : List.of();
     return new ClusterStatus(
         cluster,
         leader.filter(entry -> getHealth(entry.getValue()).isLeader()).isPresent()
             && nodes.stream().allMatch(node -> node.unmetConditions().isEmpty()),
         leader.map(entry -> entry.getKey().name()).orElse(null),
         sequencer.map(status -> status.path("committed_sequence").asLong()).orElse(null),
-        sequencer
-            .map(status -> status.path("kept_sequence"))
-            .filter(JsonNode::isNumber)
-            .map(JsonNode::asLong)
-            .orElse(null),
-        sequencer.map(status -> status.path("halted").asBoolean()).orElse(false),
+        missingWitnesses.isEmpty() ? keptSequence.orElse(null) : null,
+        missingWitnesses,
+        isHalted,
         sequencer
             .map(status -> status.path("halt_cause").textValue())
             .map(HaltCause::valueOf)
@@ -137,6 +148,11 @@ record ClusterStatus(
       text.append("\nThe last restore or forced recovery kept the records up to sequence number ")
           .append(keptSequence)
           .append('.');
+    }
+    if (!missingWitnesses.isEmpty()) {
+      text.append("\nWhat the last restore or forced recovery kept is not proved without ")
+          .append(missingWitnesses)
+          .append(". Start them, or name the lost ones with --except.");
     }
     if (haltCause != null) {
       text.append("\nTrading is halted, because ").append(haltCause.getDescription()).append('.');
@@ -279,6 +295,17 @@ record ClusterStatus(
       }
     }
     return null;
+  }
+
+  /** A node gets the leader's registry only after it has reported the commits that it has seen. */
+  private static List<String> listMissingWitnesses(
+      Map<NodeConfig, AdminClient.Reply> replies, NodeHealth leaderHealth) {
+    return replies.entrySet().stream()
+        .filter(entry -> entry.getKey().role() != NodeRole.REPLICA)
+        .filter(
+            entry -> getHealth(entry.getValue()).registryEpoch() != leaderHealth.registryEpoch())
+        .map(entry -> entry.getKey().name())
+        .toList();
   }
 
   private static NodeHealth getHealth(AdminClient.Reply reply) {

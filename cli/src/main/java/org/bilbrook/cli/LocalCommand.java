@@ -12,6 +12,8 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.log.replica.LogDirectory;
+import org.bilbrook.server.node.admin.CertificateAuthority;
+import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmManager;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -64,12 +66,16 @@ final class LocalCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    boolean isNew = !Files.exists(directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
+    Path clusterFile = directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME);
+    boolean isNew = !Files.exists(clusterFile);
     System.out.println(
         (isNew ? "Creating a cluster in " : "Restarting the cluster in ") + directory);
     try (var ports = new PortAllocator()) {
       if (isNew) {
         createCluster(ports);
+      } else {
+        new CertificateAuthority(new CertificateStore(ClusterConfig.load(clusterFile)))
+            .addMissingReceiptKeys();
       }
       runCluster();
     }

@@ -1,6 +1,7 @@
 package org.bilbrook.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -73,6 +74,18 @@ class ClusterStatusTest {
     addWorker(ingress, 1, "near", 200_000);
 
     assertOutputContains("The window is set by gateway 7 of firm distant: 900us");
+  }
+
+  @Test
+  void withholdsKeptSequenceUntilEveryWitnessHasReported() {
+    addReply("replica-1", true).putObject("sequencer").put("halted", true).put("kept_sequence", 7);
+    addReply("ingress-1", false);
+    replies.put(cluster.getNode("relay-1"), new AdminClient.Reply(null, "connection refused"));
+
+    assertNull(ClusterStatus.summarizeCluster("test", replies).keptSequence());
+    assertOutputContains("is not proved without [relay-1]");
+    addReply("relay-1", false);
+    assertOutputContains("kept the records up to sequence number 7");
   }
 
   private ObjectNode addReply(String nodeName, boolean isLeader) {

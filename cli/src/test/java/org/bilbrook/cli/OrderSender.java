@@ -77,6 +77,10 @@ final class OrderSender implements GatewayListener, AutoCloseable {
     return refusalReasons.contains(reason);
   }
 
+  long getEpoch() {
+    return client.getEpoch();
+  }
+
   GatewayState getState() {
     return client.getState();
   }

@@ -2,6 +2,7 @@ package org.bilbrook.cli;
 
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every release must start on the logs that earlier releases wrote. A release that changes a stored
@@ -40,6 +43,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class StoredLogTest {
   private static final Path FIXTURES = Path.of("src/test/logs");
+  private static final Path RELEASE_0_3_0 = Path.of("../server/src/test/stored/0.3.0");
+  private static final long EPOCH_0_3_0 = 2026119346948399227L;
   private static final String PAYLOADS_NAME = "payloads.txt";
   private static final int ORDER_COUNT = 100;
 
@@ -61,10 +66,11 @@ class StoredLogTest {
     CloseHelper.close(cluster);
   }
 
-  @Test
-  void startsOnRestoredBackupOfFirstRelease() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.3.0"})
+  void startsOnRestoredBackup(String version) throws Exception {
     startCluster();
-    Path fixture = FIXTURES.resolve("0.1.0");
+    Path fixture = FIXTURES.resolve(version);
     runSuccessfully("verify", fixture);
     cluster.getNodes().forEach(LocalNode::kill);
     for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
@@ -80,11 +86,7 @@ class StoredLogTest {
   @Test
   void tradesOnLogDirectoryOfPreviousReleaseWithoutResume() throws Exception {
     startCluster();
-    cluster.getNodes().forEach(LocalNode::kill);
-    for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
-      IoUtil.delete(replica.getDataDirectory().toFile(), false);
-      copyFixture("e8c3041-replica", replica.getConfig().getLogDirectory());
-    }
+    replaceDataDirectories(FIXTURES.resolve("e8c3041-replica"));
     startNodes();
 
     List<String> expected =
@@ -97,8 +99,41 @@ class StoredLogTest {
   }
 
   @Test
+  void eachUpgradeOfLogWithoutEpochStartsAnotherEpoch() throws Exception {
+    startCluster();
+    List<Long> epochs = new ArrayList<>();
+    for (int upgradeCount = 0; upgradeCount < 2; upgradeCount++) {
+      replaceDataDirectories(FIXTURES.resolve("e8c3041-replica"));
+      startNodes();
+      epochs.add(readEpoch(addFirm("trader" + upgradeCount)));
+    }
+    cluster.getNodes().forEach(LocalNode::kill);
+    startNodes();
+
+    assertNotEquals(epochs.getFirst(), epochs.getLast());
+    assertEquals(epochs.getLast(), readEpoch(addFirm("restarted")));
+  }
+
+  @Test
+  void tradesInSameEpochOnDataDirectoriesOfRelease030() throws Exception {
+    startCluster();
+    replaceDataDirectories(RELEASE_0_3_0.resolve("log"));
+    copyFixture(RELEASE_0_3_0.resolve("ingress"), cluster.getNode("ingress-1").getDataDirectory());
+    startNodes();
+
+    List<String> expected =
+        new ArrayList<>(Files.readAllLines(FIXTURES.resolve("0.3.0", PAYLOADS_NAME)));
+    Credentials credentials = addFirm("trader");
+    expected.addAll(
+        OrderSender.sendOrders(
+            credentials, credentials.gatewayIds().getFirst(), expected.size() + 1, ORDER_COUNT));
+    assertFeedEquals(expected);
+    assertEquals(EPOCH_0_3_0, readEpoch(credentials));
+  }
+
+  @Test
   void restoresAndExtendsBackupOfPreviousRelease() throws IOException {
-    Path backup = copyFixture("e8c3041", directory.resolve("backup"));
+    Path backup = copyFixture(FIXTURES.resolve("e8c3041"), directory.resolve("backup"));
     long expectedCount = Files.readAllLines(backup.resolve(PAYLOADS_NAME)).size();
 
     LogDirectory.restoreBackup(backup, directory.resolve("restored"));
@@ -145,9 +180,27 @@ class StoredLogTest {
     }
   }
 
-  private static Path copyFixture(String name, Path targetDirectory) throws IOException {
+  /** Kills the nodes, and leaves no data but a copy of {@code logFixture} on each replica. */
+  private void replaceDataDirectories(Path logFixture) throws IOException {
+    for (LocalNode node : cluster.getNodes()) {
+      node.kill();
+      IoUtil.delete(node.getDataDirectory().toFile(), false);
+    }
+    for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
+      copyFixture(logFixture, replica.getConfig().getLogDirectory());
+    }
+  }
+
+  private static long readEpoch(Credentials credentials) throws Exception {
+    try (var sender = new OrderSender(credentials, credentials.gatewayIds().getFirst())) {
+      sender.awaitAcknowledgements(1);
+      return sender.getEpoch();
+    }
+  }
+
+  private static Path copyFixture(Path fixture, Path targetDirectory) throws IOException {
     Files.createDirectories(targetDirectory);
-    try (var files = Files.newDirectoryStream(FIXTURES.resolve(name))) {
+    try (var files = Files.newDirectoryStream(fixture)) {
       for (Path file : files) {
         Files.copy(file, targetDirectory.resolve(file.getFileName()));
       }

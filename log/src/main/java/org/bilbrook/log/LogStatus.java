@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastIndex the position at which the log ends, committed or not
  * @param durableIndex the position up to which the log is on this disk
  * @param commitIndex the position up to which the log is known to be committed
- * @param observedIndex the position up to which an ingress or a stored header shows it committed
+ * @param observedIndex the position up to which a witness or a stored header shows it committed
  * @param intact false from the detection of a wiped or damaged disk until it has caught up
  * @param scrubbing whether stored segments are being verified
  * @param restored whether the replica votes, writes, and holds the whole retained history,

@@ -40,6 +40,14 @@ public interface ReplicatedLog {
   }
 
   /**
+   * Returns whether the epoch is a hash of the identifier of a log of 0.1.0, and so would be the
+   * same after another upgrade of that log.
+   */
+  default boolean isEpochDerived() {
+    return false;
+  }
+
+  /**
    * Returns whether free disk space is below the reserve on so many replicas that no majority has
    * space. The sequencer then logs a halt, for which the reserve leaves space.
    */
@@ -52,13 +60,13 @@ public interface ReplicatedLog {
   default void setHalted(boolean isHalted) {}
 
   /**
-   * Records that an ingress has seen {@code index} committed in this epoch. After a restart of all
+   * Records that a witness has seen {@code index} committed in this epoch. After a restart of all
    * replicas, automatic recovery is refused if no replica holds that index.
    */
   void reportObservedCommit(long index);
 
   /**
-   * Records that this log holds another entry where an ingress has seen a commit of {@code epoch}.
+   * Records that this log holds another entry where a witness has seen a commit of {@code epoch}.
    * The replica then does not lead in that epoch.
    */
   default void reportLostCommit(long epoch) {}

@@ -1,14 +1,10 @@
 package org.bilbrook.log;
 
 import static org.bilbrook.log.SimulatedLogCluster.SETTINGS;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.HashSet;
 import java.util.List;
-import org.bilbrook.log.storage.Epoch;
-import org.bilbrook.log.storage.Metadata;
 import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
@@ -65,28 +61,5 @@ class OpenLogBugsTest {
     cluster.runForMs(5000);
 
     assertTrue(cluster.findLeader() == null || leader.getLog().getEpoch() != previousEpoch);
-  }
-
-  @Test
-  @ExpectedFailure("journal/bug-second-upgrade-repeats-epoch.md")
-  void eachUpgradeOfLogWithoutEpochStartsAnotherEpoch() {
-    cluster.awaitConvergence();
-    MemoryDisk oldDisk = leader.getDisk().createCopy();
-    new Metadata(Metadata.load(oldDisk).term(), true, Epoch.NONE, "", 0).store(oldDisk);
-    cluster.setProposalIntervalMs(0);
-    var epochs = new HashSet<Long>();
-
-    for (int upgradeCount = 0; upgradeCount < 2; upgradeCount++) {
-      for (SimulatedReplica replica : cluster.replicas) {
-        replica.crash();
-        replica.setDisk(oldDisk.createCopy());
-      }
-      cluster.history.discardFromIndex(Long.MAX_VALUE);
-      cluster.replicas.forEach(cluster::startReplica);
-      cluster.runForMs(3000);
-      epochs.add(cluster.findLeader().getLog().getEpoch());
-    }
-
-    assertEquals(2, epochs.size());
   }
 }

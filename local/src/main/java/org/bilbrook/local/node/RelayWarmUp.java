@@ -95,8 +95,8 @@ final class RelayWarmUp {
   }
 
   private void runTree(Network network, X509Certificate caCertificate) throws Exception {
-    var leader =
-        new QueuedBatchDistributor(createNode(NodeRole.REPLICA, network), () -> EPOCH, _ -> {});
+    var leader = new QueuedBatchDistributor(createNode(NodeRole.REPLICA, network), _ -> {});
+    leader.setEpoch(EPOCH);
     agents.add(leader.createReleaseAgent());
     leader.onLeadershipGained(1, 0);
     startRelay(network);

@@ -474,10 +474,11 @@ public final class Consensus implements Agent {
       return recovery.describeWait();
     }
     if (!hasLeader && hasLostCommit()) {
-      return "an ingress has seen a commit that this log has lost; see 'bilbrook log recover'";
+      return "a node or gateway has seen a commit that this log has lost; see 'bilbrook log"
+          + " recover'";
     }
     if (!hasLeader && lacksObservedCommit()) {
-      return "an ingress or relay has seen a commit at position "
+      return "a node or gateway has seen a commit at position "
           + (observedPosition.get() - 1)
           + (isCommitMissingFromMajority
               ? ", which a majority of replicas lacks; see 'bilbrook log recover'"

@@ -11,7 +11,7 @@ import org.bilbrook.log.storage.Suspensions;
  * @param incarnation random for each start of the replica
  * @param version the part of the log whose commit can depend on this replica
  * @param suspensions the {@link Suspensions} of the last record of that part
- * @param observedPosition an ingress or a stored header shows the log committed to at least here
+ * @param observedPosition a witness or a stored header shows the log committed to at least here
  * @param isIntact false if the disk is known to be wiped or damaged and has not caught up
  * @param isVoter whether the recovery gate is open
  * @param isStalled whether the disk or the application has made no progress for the disk timeout

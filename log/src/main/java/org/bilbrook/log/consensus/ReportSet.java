@@ -84,7 +84,7 @@ final class ReportSet {
     long observedPosition =
         members.stream().mapToLong(ReplicaReport::observedPosition).max().orElseThrow();
     if (observedPosition > floor.endPosition() && !reference.epoch().isRestoring()) {
-      return "an ingress or a stored record has seen a commit beyond position "
+      return "a node or a stored record has seen a commit beyond position "
           + (observedPosition - 1);
     }
     // No commit depends on a suspended replica's disk. A log in term 0 beside a committed epoch

@@ -17,6 +17,7 @@ import org.bilbrook.log.consensus.StorageHealth;
 import org.bilbrook.log.history.History;
 import org.bilbrook.log.history.HistoryAgent;
 import org.bilbrook.log.history.Retention;
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogLoader;
@@ -184,6 +185,11 @@ public final class LogReplica implements ReplicatedLog {
   @Override
   public long getEpoch() {
     return delivery.getEpoch().id();
+  }
+
+  @Override
+  public boolean isEpochDerived() {
+    return getEpoch() == Epoch.deriveFromLogId(tail.getLogId()).id();
   }
 
   @Override

@@ -22,7 +22,7 @@ public record Epoch(long id, long inheritedTerm, boolean isCommitted) {
    * Returns the epoch of a log of format version 1, which stores none. Firms see the epoch, and
    * must not learn {@code logId} (see {@link SegmentReader}), so it is a hash.
    */
-  static Epoch deriveFromLogId(long logId) {
+  public static Epoch deriveFromLogId(long logId) {
     UUID hash = UUID.nameUUIDFromBytes(ByteBuffer.allocate(Long.BYTES).putLong(logId).array());
     return new Epoch(hash.getMostSignificantBits() >>> 1, 0, true);
   }

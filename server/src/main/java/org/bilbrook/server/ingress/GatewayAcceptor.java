@@ -35,6 +35,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
 
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private final Supplier<FirmRegistry> registry;
+  private final ReceiptIssuer receipts;
   private final NanoClock clock;
   private final SessionTable sessions;
   private final StandbyTable standbys;
@@ -47,7 +48,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private @Nullable String unavailableReason = "the ingress is starting";
 
   GatewayAcceptor(
-      Supplier<FirmRegistry> registry,
+      IngressConfig config,
       NanoClock clock,
       SessionTable sessions,
       StandbyTable standbys,
@@ -55,7 +56,8 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       LoadShedder shedder,
       ReplyWriter replies,
       IngressMonitor monitor) {
-    this.registry = registry;
+    registry = config.firmRegistry();
+    receipts = config.receipts();
     this.clock = clock;
     this.sessions = sessions;
     this.standbys = standbys;
@@ -157,7 +159,10 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     long connectTimeNs =
         acceptTimeNs == null ? nowNs : acceptTimeNs - connection.getHandshakeDurationNs();
     Firm firm = authorizeGateway(connection, logon, nowNs);
-    if (firm != null) {
+    if (firm != null && !receipts.checkReceipt(logon)) {
+      String reason = "the receipt of " + logon + " proves a commit that the log lacks";
+      rejectConnection(connection, DisconnectCode.UNAVAILABLE, reason);
+    } else if (firm != null) {
       Handover.State requestedState =
           standbys.getRequestedState(connection, logon.gatewayId(), nowNs);
       standbys.remove(connection);

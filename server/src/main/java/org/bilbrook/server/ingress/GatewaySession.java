@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.GatewayClockEstimator;
@@ -93,6 +94,7 @@ final class GatewaySession {
   final ExpandableArrayBuffer unsentOutcomes = new ExpandableArrayBuffer();
   int unsentOutcomesLength;
   long lastReplyTimeNs;
+  @Nullable DirectBuffer lastReceipt;
 
   /** The first order whose outcome has not been forwarded. */
   long nextOutcomeSequence;

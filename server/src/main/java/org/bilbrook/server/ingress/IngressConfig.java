@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Security;
 
 /**
@@ -29,12 +30,12 @@ public record IngressConfig(
     MarketClock marketClock,
     Supplier<FirmRegistry> firmRegistry,
     RandomGenerator random,
-    CommitStore commitStore) {
+    ReceiptIssuer receipts) {
 
   /** The sequencer port of one replica. */
   public record Replica(InetSocketAddress address, Security security) {}
 
-  /** Configures a worker that stores no commit. */
+  /** Configures a worker that issues no receipts. */
   public IngressConfig(
       int sourceId,
       int workerCount,
@@ -57,7 +58,7 @@ public record IngressConfig(
         marketClock,
         firmRegistry,
         random,
-        new CommitStore());
+        new ReceiptIssuer(new WitnessStore(), null));
   }
 
   /** Copies {@code replicas}. */

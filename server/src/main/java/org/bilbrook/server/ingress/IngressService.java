@@ -1,5 +1,7 @@
 package org.bilbrook.server.ingress;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -8,11 +10,14 @@ import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
+import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the workers of an ingress node, each on its own thread and port. */
 public final class IngressService {
@@ -20,15 +25,11 @@ public final class IngressService {
 
   /** Starts the workers and registers their status, metrics and readiness. */
   public static void start(NodeContext context) {
-    var commitStore = new CommitStore();
-    context.scheduleDiskTask(
-        "commit-store",
-        CommitStore.SYNC_INTERVAL_NS,
-        () -> commitStore.syncDisk(() -> context.openDisk(context.getNode().dataDirectory())));
+    var receipts = new ReceiptIssuer(context.getWitnessStore(), loadReceiptKey(context));
     List<IngressWorker> workers = new ArrayList<>();
     for (int index = 0; index < context.getNode().threadCount(); index++) {
       Network network = context.createNetwork();
-      var worker = new IngressWorker(createConfig(context, index, commitStore), network);
+      var worker = new IngressWorker(createConfig(context, index, receipts), network);
       workers.add(worker);
       addMetrics(context.getMetrics(), worker, Integer.toString(index));
       context.startEventLoop(worker.roleName(), network, IdlePolicy.LOW_LATENCY, List.of(worker));
@@ -42,8 +43,32 @@ public final class IngressService {
         () -> workers.stream().allMatch(worker -> worker.getStatus().isReady()));
   }
 
+  /** An ingress whose key file precedes 0.4.0 trades without receipts. */
+  private static @Nullable ReceiptKey loadReceiptKey(NodeContext context) {
+    String name = context.getNode().name();
+    try {
+      byte[] secret = new CertificateStore(context.getCluster()).loadReceiptKey(name);
+      context.addStatus("issues_receipts", () -> secret != null);
+      if (secret != null) {
+        List<String> replicaAddresses =
+            context.getCluster().getNodes(NodeRole.REPLICA).stream()
+                .map(replica -> replica.host() + ":" + replica.ports().basePort())
+                .toList();
+        return new ReceiptKey(secret, replicaAddresses.hashCode());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    IngressMonitor.LOG.warn(
+        "{}.key has no receipt key, so gateways cannot reveal a rollback; run 'bilbrook certificate"
+            + " {}'",
+        name,
+        name);
+    return null;
+  }
+
   private static IngressConfig createConfig(
-      NodeContext context, int workerIndex, CommitStore commitStore) {
+      NodeContext context, int workerIndex, ReceiptIssuer receipts) {
     NodeConfig node = context.getNode();
     List<IngressConfig.Replica> replicas = new ArrayList<>();
     for (NodeConfig replica : context.getCluster().getNodes(NodeRole.REPLICA)) {
@@ -63,7 +88,7 @@ public final class IngressService {
         context.getMarketClock(),
         context.getFirmRegistry(),
         context.createRandom(),
-        commitStore);
+        receipts);
   }
 
   private static void addMetrics(NodeMetrics registry, IngressWorker worker, String workerLabel) {

@@ -104,7 +104,9 @@ public final class IngressWorker implements Agent {
     shedder = new LoadShedder(fragments, maxRetainedBytes, maxWaitNs, nowNs);
     controller = new FrameIntervalController(config.settings(), nowNs);
     pacer = new FramePacer(config.settings(), nowNs);
-    replies = new ReplyWriter(marketClock, pacer, confirmationLimits, config.settings());
+    replies =
+        new ReplyWriter(
+            marketClock, pacer, confirmationLimits, config.settings(), config.receipts());
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, marketClock, maxWindowNs);
     clocks = new WorkerClocks(config.sourceId(), config.clockSettings());
@@ -125,8 +127,7 @@ public final class IngressWorker implements Agent {
             monitor,
             config.settings().slackNs());
     acceptor =
-        new GatewayAcceptor(
-            config.firmRegistry(), clock, sessions, standbys, frames, shedder, replies, monitor);
+        new GatewayAcceptor(config, clock, sessions, standbys, frames, shedder, replies, monitor);
     listener = network.listen(config.firmAddress(), config.firmSecurity(), acceptor);
     if (config.settings().datagrams() && listener.receiveDatagrams(frames)) {
       replies.offerDatagrams(config.random());

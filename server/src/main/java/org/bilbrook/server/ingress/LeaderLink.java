@@ -17,7 +17,6 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.MarketFit;
-import org.bilbrook.log.storage.CommitCheckpoint;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.sequencer.AllowanceReportEncoder;
@@ -114,7 +113,6 @@ final class LeaderLink {
   private final NanoClock clock;
   private final MarketClock marketClock;
   private final Listener listener;
-  private final CommitStore commitStore;
   private final Supplier<FirmRegistry> registry;
 
   private @Nullable Replica leader;
@@ -129,9 +127,7 @@ final class LeaderLink {
   private long requiredFrameIntervalNs;
   private double utilization;
   private long observedCommitIndex;
-  private long commitHorizonNs;
   private long observedHorizonNs;
-  private long recordedCommitIndex;
   private long lastAcceptedTimeNs;
   private long maxNextSequence;
   private long sequenceAdvanceTimeNs;
@@ -142,7 +138,6 @@ final class LeaderLink {
     this.listener = listener;
     clock = network.getClock();
     marketClock = config.marketClock();
-    commitStore = config.commitStore();
     registry = config.firmRegistry();
     requiredFrameIntervalNs = config.settings().frameIntervalNs();
     random = config.random();
@@ -239,14 +234,13 @@ final class LeaderLink {
     boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
     if (isHeartbeatDue) {
       heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
-      recordCommit();
     }
     int workCount = 0;
     for (int index = 0; index < replicas.size(); index++) {
       ReconnectingLink link = replicas.get(index).link;
       workCount += link.doWork() + replicas.get(index).deliverHeldOutcomes(nowNs);
       if (isHeartbeatDue) {
-        link.send(encodeHeartbeat(replicas.get(index).leaderEpoch), 0, heartbeat.limit());
+        link.send(encodeHeartbeat(), 0, heartbeat.limit());
       }
     }
     return workCount;
@@ -307,36 +301,8 @@ final class LeaderLink {
     }
   }
 
-  private void recordCommit() {
-    if (observedCommitIndex > recordedCommitIndex && isEpochConfirmed()) {
-      recordedCommitIndex = observedCommitIndex;
-      commitStore.recordCommit(new CommitCheckpoint(epoch, observedCommitIndex, commitHorizonNs));
-    }
-  }
-
-  /**
-   * Storing a new epoch ends the stored ones, so it takes a majority of the replicas: a leader that
-   * was paused during a forced recovery still reports the previous epoch.
-   */
-  private boolean isEpochConfirmed() {
-    int replicaCount = 0;
-    for (int index = 0; index < replicas.size(); index++) {
-      replicaCount += replicas.get(index).leaderEpoch == epoch ? 1 : 0;
-    }
-    return 2 * replicaCount > replicas.size() || commitStore.findEarlierCommit(epoch).index() > 0;
-  }
-
-  private DirectBuffer encodeHeartbeat(long replicaEpoch) {
-    CommitCheckpoint stored = commitStore.findEarlierCommit(replicaEpoch);
-    return heartbeat
-        .epoch(epoch)
-        .observedCommitIndex(observedCommitIndex)
-        .observedHorizonNs(commitHorizonNs)
-        .storedEpoch(stored.epoch())
-        .hasStoredEpochEnded(commitStore.hasEpochEnded(stored.epoch()) ? Flag.YES : Flag.NO)
-        .storedCommitIndex(stored.index())
-        .storedHorizonNs(stored.horizonNs())
-        .buffer();
+  private DirectBuffer encodeHeartbeat() {
+    return heartbeat.epoch(epoch).observedCommitIndex(observedCommitIndex).buffer();
   }
 
   private static HandoverCause selectHandoverCause(GatewaySession session) {
@@ -348,7 +314,11 @@ final class LeaderLink {
         : HandoverCause.MOVE_REQUEST;
   }
 
+  /** A leader sends the registry only once its log has every commit that this node has seen. */
   private void selectLeader() {
+    if (!registry.get().isLoaded()) {
+      return;
+    }
     Replica best = null;
     long bestTerm = 0;
     for (int index = 0; index < replicas.size(); index++) {
@@ -386,10 +356,8 @@ final class LeaderLink {
           Long.toHexString(leaderEpoch));
       incarnation = random.nextLong();
       observedCommitIndex = 0;
-      commitHorizonNs = 0;
       observedHorizonNs = 0;
       maxNextSequence = 0;
-      recordedCommitIndex = 0;
       listener.onEpochChanged();
     }
     epoch = leaderEpoch;
@@ -428,10 +396,7 @@ final class LeaderLink {
     switch (headerDecoder.templateId()) {
       case OutcomesDecoder.TEMPLATE_ID -> {
         outcomesDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
-        if (outcomesDecoder.commitIndex() > observedCommitIndex) {
-          observedCommitIndex = outcomesDecoder.commitIndex();
-          commitHorizonNs = outcomesDecoder.commitHorizonNs();
-        }
+        observedCommitIndex = Math.max(observedCommitIndex, outcomesDecoder.commitIndex());
         observedHorizonNs = Math.max(observedHorizonNs, outcomesDecoder.horizonNs());
         listener.onOutcomes(
             outcomesDecoder.resolvedFragmentNumber(),
@@ -482,7 +447,7 @@ final class LeaderLink {
     @Override
     public void onConnected(Connection connection) {
       lastMessageTimeNs = clock.nanoTime();
-      connection.send(encodeHeartbeat(leaderEpoch), 0, heartbeat.limit());
+      connection.send(encodeHeartbeat(), 0, heartbeat.limit());
     }
 
     @Override
@@ -494,11 +459,7 @@ final class LeaderLink {
       headerDecoder.wrap(buffer, offset);
       if (templateId == ReplicaHeartbeatDecoder.TEMPLATE_ID) {
         term = heartbeatDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder).leaderTerm();
-        if (leaderEpoch != heartbeatDecoder.epoch()) {
-          leaderEpoch = heartbeatDecoder.epoch();
-          // The stored commit of that epoch must precede a SourceResume.
-          connection.send(encodeHeartbeat(leaderEpoch), 0, heartbeat.limit());
-        }
+        leaderEpoch = heartbeatDecoder.epoch();
         if (heartbeatDecoder.nextSequence() > maxNextSequence) {
           maxNextSequence = heartbeatDecoder.nextSequence();
           unacceptedTradingNs +=

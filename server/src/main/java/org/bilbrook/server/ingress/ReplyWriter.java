@@ -44,6 +44,7 @@ final class ReplyWriter {
   private final MarketClock marketClock;
   private final FramePacer pacer;
   private final ConfirmationLimits confirmationLimits;
+  private final ReceiptIssuer receipts;
   private final int silenceTimeoutMs;
   private @Nullable RandomGenerator keySource;
 
@@ -51,7 +52,9 @@ final class ReplyWriter {
       MarketClock marketClock,
       FramePacer pacer,
       ConfirmationLimits confirmationLimits,
-      IngressSettings settings) {
+      IngressSettings settings,
+      ReceiptIssuer receipts) {
+    this.receipts = receipts;
     this.marketClock = marketClock;
     this.pacer = pacer;
     this.confirmationLimits = confirmationLimits;
@@ -86,6 +89,7 @@ final class ReplyWriter {
     if (status == null || !sendOutcomes(session)) {
       connection.close("the gateway does not read its messages");
     }
+    sendReceipt(session);
     connection.flush();
     session.lastReplyTimeNs = nowNs;
   }
@@ -179,6 +183,15 @@ final class ReplyWriter {
     return length == 0
         || session.connection.send(
             outcomesHeader, 0, GatewayMessages.HEADER_LENGTH, session.unsentOutcomes, 0, length);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing the content would cost each reply more.
+  private void sendReceipt(GatewaySession session) {
+    DirectBuffer receipt = receipts.getMessage();
+    if (receipt != session.lastReceipt && receipt != null && session.isEstablished) {
+      session.lastReceipt = receipt;
+      session.connection.send(receipt, 0, receipt.capacity());
+    }
   }
 
   private void encodeStatus(MutableDirectBuffer buffer, GatewaySession session) {

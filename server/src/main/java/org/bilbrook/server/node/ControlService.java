@@ -17,6 +17,7 @@ import org.bilbrook.server.node.admin.RegistryPublisher;
 import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.witness.WitnessFile;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
@@ -40,13 +41,7 @@ public final class ControlService {
     RegistryPublisher publisher = null;
     Agent registryAgent;
     if (store == null) {
-      var subscriber =
-          new RegistrySubscriber(
-              network,
-              runtime.getCluster().getNodes(NodeRole.REPLICA),
-              replica -> Security.forClient(runtime.getTlsMaterial(), replica.name()),
-              registry,
-              runtime.getMarketClock()::getUtcTimeMs);
+      RegistrySubscriber subscriber = createSubscriber(runtime, network, registry);
       registryAgent = subscriber;
       runtime.addStatus(RegistrySubscriber.STATUS_SECTION, subscriber::getUnreachableReplicas);
       runtime.addReadinessCheck("firm registry is loaded", () -> registry.get().isLoaded());
@@ -74,6 +69,22 @@ public final class ControlService {
         () -> Instant.now().isBefore(expiryTime));
     ProcessMetrics.addMetrics(runtime, expiryTime);
     runtime.closeOnShutdown(new HttpEndpoints(runtime));
+  }
+
+  /** Starts to keep the node's witnessed commits on disk, and returns the agent that gets them. */
+  public static RegistrySubscriber createSubscriber(
+      NodeContext context, Network network, RegistryHolder registry) {
+    var file =
+        new WitnessFile(
+            context.getWitnessStore(), () -> context.openDisk(context.getNode().dataDirectory()));
+    context.scheduleDiskTask("witness-file", WitnessFile.SYNC_INTERVAL_NS, file::syncDisk);
+    return new RegistrySubscriber(
+        network,
+        context.getCluster().getNodes(NodeRole.REPLICA),
+        replica -> Security.forClient(context.getTlsMaterial(), replica.name()),
+        registry,
+        context.getWitnessStore(),
+        context.getMarketClock()::getUtcTimeMs);
   }
 
   private static NodeHealth getHealth(NodeRuntime runtime, @Nullable ConfigurationStore store) {

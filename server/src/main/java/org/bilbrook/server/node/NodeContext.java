@@ -14,6 +14,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
@@ -43,6 +44,9 @@ public interface NodeContext {
 
   /** Returns a supplier of the latest registry; a call costs one volatile read. */
   Supplier<FirmRegistry> getFirmRegistry();
+
+  /** Returns the commits that this ingress or relay has seen. */
+  WitnessStore getWitnessStore();
 
   /**
    * Creates the network of one thread. Listen on it before {@link #startEventLoop}, so that a port

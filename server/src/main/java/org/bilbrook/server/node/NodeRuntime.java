@@ -44,6 +44,7 @@ import org.bilbrook.server.node.config.CpuLists;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
@@ -76,6 +77,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   private final BiConsumer<String, Throwable> failureHandler;
   private final TlsMaterial tlsMaterial;
   private final RegistryHolder registry = new RegistryHolder();
+  private final WitnessStore witnessStore = new WitnessStore();
   private final PeerTable peerTable = new PeerTable();
   private final NodeMetrics metrics = new NodeMetrics();
   private final CommandDispatcher dispatcher;
@@ -166,6 +168,11 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   @Override
   public RegistryHolder getFirmRegistry() {
     return registry;
+  }
+
+  @Override
+  public WitnessStore getWitnessStore() {
+    return witnessStore;
   }
 
   @Override

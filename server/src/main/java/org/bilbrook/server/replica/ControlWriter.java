@@ -12,7 +12,8 @@ import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
 import org.bilbrook.protocol.sbe.control.ConfirmationRecordEncoder;
 import org.bilbrook.protocol.sbe.control.FeedHaltRecordEncoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordEncoder;
-import org.bilbrook.protocol.sbe.control.HorizonSampleRecordEncoder;
+import org.bilbrook.protocol.sbe.control.LeadershipRecordEncoder;
+import org.bilbrook.protocol.sbe.control.LineageRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordEncoder;
@@ -21,6 +22,8 @@ import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
 import org.bilbrook.protocol.sbe.control.StampExtensionRecordEncoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordEncoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.LineageCodec;
 import org.bilbrook.server.replica.outcome.OutcomeIndex;
 
 /** Appends control records to a log entry or a snapshot. */
@@ -93,18 +96,21 @@ final class ControlWriter {
   void writeRestorePoint(RestorePoint point) {
     var encoder =
         new RestorePointRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
-    finishRecord(encoder.epoch(point.epoch()).keptSequence(point.keptSequence()).limit());
+    encoder.epoch(point.epoch()).keptSequence(point.keptSequence());
+    finishRecord(encoder.baseEpoch(point.baseEpoch()).limit());
   }
 
-  void writeHorizonSample(RollbackDetector.Sample sample) {
+  void writeLeadership(LeadershipIdentity identity) {
     var encoder =
-        new HorizonSampleRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
-    encoder.epoch(sample.epoch()).term(sample.term()).entryIndex(sample.index());
-    finishRecord(
-        encoder
-            .previousHorizonNs(sample.previousHorizonNs())
-            .horizonNs(sample.horizonNs())
-            .limit());
+        new LeadershipRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    encoder.leadershipId(identity.leadershipId()).logEpoch(identity.logEpoch());
+    finishRecord(encoder.publicEpoch(identity.publicEpoch()).limit());
+  }
+
+  void writeLineage(Lineage lineage) {
+    byte[] bytes = LineageCodec.encodeLineage(lineage);
+    var encoder = new LineageRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    finishRecord(encoder.putLineage(bytes, 0, bytes.length).limit());
   }
 
   void writeStampExtensions(DirectBuffer extensions, int length) {

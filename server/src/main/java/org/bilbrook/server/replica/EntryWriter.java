@@ -16,7 +16,7 @@ final class EntryWriter {
   private final OrderMerger merger;
   private final LeaderSessions sessions;
   private final ReplicatedState state;
-  private final long epoch;
+  private final LeadershipIdentity identity;
   private final BatchView batch = new BatchView();
   private @Nullable SegmentContext writtenContext;
   private long historyHash;
@@ -38,12 +38,12 @@ final class EntryWriter {
   EntryWriter(
       MutableDirectBuffer entry,
       ReplicatedState state,
-      long epoch,
+      LeadershipIdentity identity,
       OrderMerger merger,
       LeaderSessions sessions) {
     this.entry = entry;
     this.state = state;
-    this.epoch = epoch;
+    this.identity = identity;
     this.merger = merger;
     this.sessions = sessions;
     control = new ControlWriter(entry);
@@ -74,7 +74,8 @@ final class EntryWriter {
     batchLength =
         merger.writeBatch(entry, outcomesOffset, closedThroughNs, nextBatchNumber, nextSequence);
     if (batchLength > 0) {
-      BatchWriter.writeHistoryFields(entry, EntryView.HEADER_LENGTH, epoch, historyHash);
+      BatchWriter.writeHistoryFields(
+          entry, EntryView.HEADER_LENGTH, identity.publicEpoch(), historyHash);
       historyHash = batch.wrap(entry, EntryView.HEADER_LENGTH, batchLength).computeHash();
     }
     controlOffset = merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
@@ -85,6 +86,9 @@ final class EntryWriter {
   boolean writeControlRecords(
       HaltSwitch halt, ClockHistories histories, @Nullable Document document) {
     control.startAt(controlOffset);
+    if (!hasFinishedEntry) {
+      control.writeLeadership(identity);
+    }
     merger.writeStampExtensions(control);
     merger.writeConfirmations(control);
     sessions.writeChanges(control);

@@ -20,7 +20,8 @@ final class HaltSwitch {
   private boolean isFeedHaltLogged;
   private TradingDecision decision;
   private boolean isDecisionUnwritten;
-  private @Nullable RestorePoint unwrittenRestorePoint;
+  private @Nullable RestorePoint restorePoint;
+  private RestorePoint writtenRestorePoint;
   private @Nullable CompletableFuture<Boolean> pendingFuture;
 
   HaltSwitch(ReplicatedState state, ReplicatedLog log, ProposalTracker proposals) {
@@ -30,21 +31,21 @@ final class HaltSwitch {
     isFeedHaltLogged = state.isFeedHalted();
     feedOutageNs = isFeedHaltLogged ? FEED_TIMEOUT_NS : 0;
     decision = state.getTradingDecision();
-    RestorePoint restorePoint = RestorePoint.findCurrent(state, log);
-    unwrittenRestorePoint = state.getRestorePoint().equals(restorePoint) ? null : restorePoint;
+    restorePoint = RestorePoint.findCurrent(state, log);
+    writtenRestorePoint = state.getRestorePoint();
     HaltCause cause = decision.findHaltCause(log);
     if (cause != null) {
       LOG.warn("Trading is halted, because {}", cause.getDescription());
     }
   }
 
-  /** Returns the restore point that the first entry will hold, or null if none is due. */
-  @Nullable RestorePoint getUnwrittenRestorePoint() {
-    return unwrittenRestorePoint;
+  /** Returns the epoch's restore point, also before it is logged, or null if it has none. */
+  @Nullable RestorePoint getRestorePoint() {
+    return restorePoint;
   }
 
-  void setUnwrittenRestorePoint(RestorePoint point) {
-    unwrittenRestorePoint = point;
+  void setRestorePoint(RestorePoint point) {
+    restorePoint = point;
   }
 
   boolean isHalted() {
@@ -83,9 +84,9 @@ final class HaltSwitch {
 
   /** Writes the changes. An operator's halt waits for the accepted orders, so none follows it. */
   void writeChanges(ControlWriter control, boolean hasAcceptedOrders) {
-    if (unwrittenRestorePoint != null) {
-      control.writeRestorePoint(unwrittenRestorePoint);
-      unwrittenRestorePoint = null;
+    if (restorePoint != null && !restorePoint.equals(writtenRestorePoint)) {
+      control.writeRestorePoint(restorePoint);
+      writtenRestorePoint = restorePoint;
     }
     if (log.isSpaceExhausted() != isSpaceExhausted) {
       isSpaceExhausted = !isSpaceExhausted;

@@ -62,6 +62,7 @@ final class Leadership {
 
   Leadership(
       long term,
+      LeadershipIdentity identity,
       ReplicatedState state,
       Sequencer.Services services,
       ModelUpdater models,
@@ -104,7 +105,7 @@ final class Leadership {
             services.marketClock(),
             state::getSessionHorizonNs,
             services.settings().evictionTimeoutNs());
-    writer = new EntryWriter(entryBuffer, state, log.getEpoch(), merger, sessions);
+    writer = new EntryWriter(entryBuffer, state, identity, merger, sessions);
     timeoutClock = new TimeoutClock(nowNs);
     lastStatusNs = nowNs;
     lastTickNs = nowNs;
@@ -293,10 +294,7 @@ final class Leadership {
     return () -> {
       if (link != null) {
         link.setProgress(
-            resolvedNumber,
-            proposals.getCommitIndex(),
-            committedHorizonNs,
-            Math.max(horizonNs, committedHorizonNs));
+            resolvedNumber, proposals.getCommitIndex(), Math.max(horizonNs, committedHorizonNs));
       }
     };
   }

@@ -18,7 +18,6 @@ import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.replica.log.LogNodeService;
-import org.bilbrook.server.replica.log.ReportedCommitCommands;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.transport.IdlePolicy;
@@ -83,11 +82,6 @@ public final class ReplicaService {
     context.getPeerTable().addConnectionCheck(sequencer::isIngressConnected);
     context.startEventLoop("sequencer", network, IdlePolicy.LOW_LATENCY, List.of(sequencer));
     registerMonitoring(context, sequencer);
-    ReportedCommits commits = sequencer.getReportedCommits();
-    ReportedCommitCommands.addCommands(
-        context::addAdminCommand,
-        () -> commits.listCommits(log.getEpoch()),
-        commits::setPeerCommits);
     return sequencer;
   }
 

@@ -21,6 +21,8 @@ import org.bilbrook.protocol.sbe.control.ConfirmationRecordDecoder;
 import org.bilbrook.protocol.sbe.control.FeedHaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
 import org.bilbrook.protocol.sbe.control.HorizonSampleRecordDecoder;
+import org.bilbrook.protocol.sbe.control.LeadershipRecordDecoder;
+import org.bilbrook.protocol.sbe.control.LineageRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordDecoder;
@@ -30,6 +32,8 @@ import org.bilbrook.protocol.sbe.control.StampExtensionRecordDecoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.admin.RegistryCodec;
+import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.LineageCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,11 +57,9 @@ final class ReplicatedState {
   private final ClockHistory[] clockHistories = new ClockHistory[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeStore outcomes = new OutcomeStore();
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-  private final RollbackDetector rollbackDetector = new RollbackDetector();
 
-  /** The horizon of the last entry that an ingress can report, or 0. */
-  private long reportableHorizonNs;
-
+  private Lineage lineage = Lineage.EMPTY;
+  private LeadershipIdentity lastLeadership = LeadershipIdentity.NONE;
   private long nextBatchNumber = 1;
   private long nextSequence = 1;
   private long horizonNs;
@@ -130,7 +132,8 @@ final class ReplicatedState {
     control.writeFeedHalt(isFeedHalted);
     control.writeTradingDecision(tradingDecision);
     control.writeRestorePoint(restorePoint);
-    rollbackDetector.writeSamples(control);
+    control.writeLeadership(lastLeadership);
+    control.writeLineage(lineage);
     control.writeConfiguration(document);
     int entryLength = control.getLimit();
     EntryView.writeHeader(
@@ -153,19 +156,15 @@ final class ReplicatedState {
     return snapshot.byteArray();
   }
 
-  /** Passes the next committed entry to the rollback detector, before {@link #applyEntry}. */
-  void sampleHorizon(long epoch, long term, long index, EntryView entry) {
-    rollbackDetector.recordEntry(
-        epoch, term, index, reportableHorizonNs, getReportableHorizonNs(entry));
-  }
-
-  RollbackDetector getRollbackDetector() {
-    return rollbackDetector;
-  }
-
-  /** Format version 1 precedes epochs, so a commit reported at such an entry is a lost one. */
-  private static long getReportableHorizonNs(EntryView entry) {
-    return entry.getFormatVersion() == 1 ? 0 : entry.getHorizonNs();
+  /** Like {@link #applyEntry(EntryView)}, and extends the lineage to {@code index}. */
+  void applyEntry(long index, EntryView entry) {
+    if (lastLeadership.equals(LeadershipIdentity.NONE)) {
+      // A snapshot of an earlier release lacks its last entry's index, and all replicas must agree.
+      lineage = lineage.withEnd(index - 1, nextSequence);
+    }
+    applyEntry(entry);
+    boolean isFeedClosed = restorePoint.isUnconfirmed(tradingDecision);
+    lineage = lineage.withEnd(index, isFeedClosed ? restorePoint.keptSequence() + 1 : nextSequence);
   }
 
   /** Applies the next committed entry, and fails if it does not continue the total order. */
@@ -207,6 +206,14 @@ final class ReplicatedState {
   /** Returns the context of the current segment, until an entry has repeated it. */
   @Nullable SegmentContext getUnloggedContext() {
     return unloggedContext;
+  }
+
+  Lineage getLineage() {
+    return lineage;
+  }
+
+  LeadershipIdentity getLastLeadership() {
+    return lastLeadership;
   }
 
   long getHistoryHash() {
@@ -280,7 +287,6 @@ final class ReplicatedState {
     // The registry in a snapshot sets the limits for its outcomes.
     entry.visitControlRecords(this::applyControlRecord);
     horizonNs = entry.getHorizonNs();
-    reportableHorizonNs = getReportableHorizonNs(entry);
     DirectBuffer buffer = entry.getBuffer();
     outcomes.addOutcomes(
         nextBatchNumber - 1, buffer, entry.getOutcomesOffset(), entry.getOutcomesLength());
@@ -311,23 +317,30 @@ final class ReplicatedState {
         var decoder = new ConfirmationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         outcomes.confirmOutcomes(decoder.gatewayId(), decoder.confirmedGatewaySequence());
       }
-      case StampExtensionRecordDecoder.TEMPLATE_ID, OutcomeIndexRecordDecoder.TEMPLATE_ID -> {}
+      case StampExtensionRecordDecoder.TEMPLATE_ID,
+          OutcomeIndexRecordDecoder.TEMPLATE_ID,
+          HorizonSampleRecordDecoder.TEMPLATE_ID -> {}
       case TradingDecisionRecordDecoder.TEMPLATE_ID -> {
         var decoder = new TradingDecisionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         tradingDecision = new TradingDecision(decoder.epoch(), decoder.isHalted() != 0);
       }
       case RestorePointRecordDecoder.TEMPLATE_ID -> {
         var decoder = new RestorePointRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
-        restorePoint = new RestorePoint(decoder.epoch(), decoder.keptSequence());
+        long baseEpoch = Math.max(0, decoder.baseEpoch()); // An absent field is negative.
+        restorePoint = new RestorePoint(decoder.epoch(), decoder.keptSequence(), baseEpoch);
       }
-      case HorizonSampleRecordDecoder.TEMPLATE_ID -> {
-        var decoder = new HorizonSampleRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
-        rollbackDetector.recordEntry(
-            decoder.epoch(),
-            decoder.term(),
-            decoder.entryIndex(),
-            decoder.previousHorizonNs(),
-            decoder.horizonNs());
+      case LeadershipRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new LeadershipRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        lastLeadership =
+            new LeadershipIdentity(
+                decoder.leadershipId(), decoder.logEpoch(), decoder.publicEpoch());
+        lineage = lineage.withLeadership(decoder.logEpoch(), decoder.leadershipId());
+      }
+      case LineageRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new LineageRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        byte[] content = new byte[Objects.checkIndex(decoder.lineageLength(), length)];
+        decoder.getLineage(content, 0, content.length);
+        lineage = LineageCodec.decodeLineage(content);
       }
       case ConfigurationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);

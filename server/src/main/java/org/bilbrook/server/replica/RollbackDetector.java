@@ -1,62 +1,86 @@
 package org.bilbrook.server.replica;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.server.node.witness.Lineage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Recognizes a log that was rolled back and has since grown past a commit that it lost. Horizons
- * never decrease along a log, and a leader after a rollback skips those that the lost entries had.
- * Terms cannot show this, since that leader may repeat a lost term.
+ * Compares the applied log with the lineages that ingresses and relays report, and keeps each
+ * node's last report for a {@link RestorePoint}. Thread-safe.
  */
 final class RollbackDetector {
-  private static final int MAX_SAMPLE_COUNT = 256;
+  private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
 
-  /**
-   * The first entry of a term that advanced the horizon.
-   *
-   * @param previousHorizonNs that of the entry before it; 0 if no ingress can report an earlier one
-   */
-  record Sample(long epoch, long term, long index, long previousHorizonNs, long horizonNs) {}
+  private final ReplicatedLog log;
+  private final Map<String, List<Lineage>> reportsByWitness = new ConcurrentHashMap<>();
 
-  private final Deque<Sample> samples = new ArrayDeque<>();
+  /** The witnesses whose reports {@link #limitRestorePoint} has not seen. */
+  private final Set<String> changedWitnessNames = ConcurrentHashMap.newKeySet();
 
-  // The last recorded entry.
-  private long lastEpoch;
-  private long lastIndex;
-  private long lastHorizonNs;
+  private volatile Lineage appliedLineage = Lineage.EMPTY;
 
-  /**
-   * Records a committed entry, and samples it if it is the first of its term to advance the
-   * horizon.
-   */
-  void recordEntry(long epoch, long term, long index, long previousHorizonNs, long horizonNs) {
-    lastEpoch = epoch;
-    lastIndex = index;
-    lastHorizonNs = horizonNs;
-    if (horizonNs > previousHorizonNs && (samples.isEmpty() || samples.getLast().term() != term)) {
-      if (samples.size() == MAX_SAMPLE_COUNT) {
-        samples.removeFirst();
-      }
-      samples.addLast(new Sample(epoch, term, index, previousHorizonNs, horizonNs));
-    }
+  RollbackDetector(ReplicatedLog log) {
+    this.log = log;
   }
 
-  void writeSamples(ControlWriter control) {
-    samples.forEach(control::writeHorizonSample);
+  void setAppliedLineage(Lineage lineage) {
+    appliedLineage = lineage;
   }
 
-  /** Returns whether this log cannot have an entry with {@code horizonNs} at {@code index}. */
-  boolean contradictsCommit(long epoch, long index, long horizonNs) {
-    for (Sample sample : samples) {
-      boolean isOutOfRange =
-          index < sample.index()
-              ? horizonNs > sample.previousHorizonNs()
-              : horizonNs < sample.horizonNs();
-      if (index > 0 && sample.epoch() == epoch && isOutOfRange) {
-        return true;
+  /**
+   * Returns whether the applied log covers every lineage of its epoch in {@code report}. A commit
+   * counts as lost only once another is applied at or beyond its index, so lag is never a loss.
+   * Until then it only keeps a shorter log from leading.
+   */
+  boolean verifyReport(String witnessName, List<Lineage> report) {
+    reportsByWitness.put(witnessName, report);
+    changedWitnessNames.add(witnessName);
+    Lineage applied = appliedLineage;
+    long epoch = log.getEpoch();
+    boolean isVerified = epoch != 0;
+    for (Lineage lineage : report) {
+      boolean hasEpochEnded = report.getLast().getEpoch() != epoch;
+      if (lineage.getEpoch() != epoch || (applied.coversLineage(lineage) && !hasEpochEnded)) {
+        continue;
+      }
+      isVerified = false;
+      if (hasEpochEnded || lineage.getLastIndex() <= applied.getLastIndex()) {
+        reportLoss(witnessName, epoch);
+      } else {
+        log.reportObservedCommit(lineage.getLastIndex());
       }
     }
-    // A log can grow past the index without advancing its horizon, and so without a sample.
-    return index > 0 && epoch == lastEpoch && index <= lastIndex && horizonNs > lastHorizonNs;
+    return isVerified;
+  }
+
+  /** Makes the next {@link #limitRestorePoint} use all reports. */
+  void resetProcessedReports() {
+    changedWitnessNames.addAll(reportsByWitness.keySet());
+  }
+
+  /** Returns {@code point}, lowered by the reports that have arrived since the last call. */
+  RestorePoint limitRestorePoint(RestorePoint point) {
+    RestorePoint limited = point;
+    while (!changedWitnessNames.isEmpty()) {
+      String name = changedWitnessNames.iterator().next();
+      changedWitnessNames.remove(name);
+      limited =
+          limited.limitToCommonPrefix(
+              appliedLineage, Objects.requireNonNull(reportsByWitness.get(name)));
+    }
+    return limited;
+  }
+
+  private void reportLoss(String witnessName, long epoch) {
+    if (!log.isCommitLost()) {
+      LOG.error("{} has proof of a commit that the log of epoch {} has lost", witnessName, epoch);
+    }
+    log.reportLostCommit(epoch);
   }
 }

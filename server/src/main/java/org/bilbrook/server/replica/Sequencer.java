@@ -14,7 +14,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.log.LogListener;
 import org.bilbrook.log.ReplicatedLog;
-import org.bilbrook.log.storage.CommitCheckpoint;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
@@ -35,6 +34,7 @@ import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -62,7 +62,8 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
    * @param modelExecutor runs computations of up to seconds
    * @param orderingExecutor may order the keys of a large batch while the sequencer reads its
    *     records; it may also discard the task
-   * @param random draws the tie seeds, which firms must not be able to predict
+   * @param random draws the tie seeds, which firms must not be able to predict, and the leadership
+   *     identifiers, which must not repeat
    */
   public record Services(
       SequencerSettings settings,
@@ -82,17 +83,12 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private final EntryView entry = new EntryView();
   private final List<SourceHandler> handlers = new ArrayList<>();
   private final IntHashSet connectedSourceIds = new IntHashSet();
-  private final ReportedCommits reportedCommits = new ReportedCommits();
+  private final RollbackDetector rollbackDetector;
 
   /** A snapshot does not set this, but a leader logs the segment's context after one. */
   private long appliedIndex;
 
-  /**
-   * The restore point that this leadership logs, once it is checked against the reported commits.
-   */
-  private @Nullable RestorePoint checkedRestorePoint;
-
-  /** The least of the last commits that ingresses have reported without a contradiction. */
+  /** The least of the last commits of the ingresses that follow a leader of this epoch. */
   private long minReportedIndex = Long.MAX_VALUE;
 
   /** Holds the name of an ingress once for each of its connections that is not silent. */
@@ -101,7 +97,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private final Queue<Runnable> operatorRequests = new ConcurrentLinkedQueue<>();
   private ReplicatedState state = new ReplicatedState();
   private @Nullable Leadership leadership;
+  private LeadershipIdentity identity = LeadershipIdentity.NONE;
   private long nextHeartbeatNs;
+  private volatile @Nullable LeaderCommit leaderCommit;
   private volatile Document document = Document.EMPTY;
   private volatile History history = History.UNKNOWN;
   private volatile boolean isLeader;
@@ -114,6 +112,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   public Sequencer(Services services, OutcomeQueryChannel outcomeQueries) {
     this.outcomeQueries = outcomeQueries;
     this.services = services;
+    rollbackDetector = new RollbackDetector(services.log());
     models = new ModelUpdater(services.modelExecutor(), services.settings().modelIntervalNs());
     nextHeartbeatNs = getNowNs();
   }
@@ -138,7 +137,8 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       request.run();
     }
     Leadership current = leadership;
-    if (current != null && tryCheckRestorePoint(current.getHaltSwitch())) {
+    if (current != null) {
+      limitRestorePoint(current.getHaltSwitch());
       current.runTimers(nowNs, connectedSourceIds::contains, appliedIndex >= minReportedIndex);
       workCount += current.proposeEntry(nowNs);
     }
@@ -161,17 +161,13 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   public void onCommit(long index, long term, DirectBuffer buffer, int offset, int length) {
     entry.wrap(buffer, offset, length);
     appliedIndex = index;
-    state.sampleHorizon(services.log().getEpoch(), term, index, entry);
-    RestorePoint previousPoint = state.getRestorePoint();
-    state.applyEntry(entry);
-    if (!state.getRestorePoint().equals(previousPoint)) {
-      discardUsedCommits();
-    }
+    state.applyEntry(index, entry);
     publishState();
     if (entry.hasBatch() && entry.getBatch().hasModel()) {
       counters.modelCount.incrementAndGet();
     }
     if (leadership != null) {
+      leaderCommit = new LeaderCommit(identity.publicEpoch(), state.getLineage());
       publishCommittedHash();
       leadership.onEntryApplied(index, entry);
     }
@@ -185,10 +181,14 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     long nowNs = getNowNs();
     services.marketClock().advanceTo(state.getHorizonNs());
     publishCommittedHash();
+    identity = LeadershipIdentity.drawIdentity(state, services.log(), services.random());
+    services.distributor().setEpoch(identity.publicEpoch());
     services.distributor().onLeadershipGained(term, state.getNextBatchNumber() - 1);
     models.onLeadershipGained();
-    leadership = new Leadership(term, state, services, models, counters, entryBuffer, nowNs);
-    tryCheckRestorePoint(leadership.getHaltSwitch());
+    leadership =
+        new Leadership(term, identity, state, services, models, counters, entryBuffer, nowNs);
+    rollbackDetector.resetProcessedReports();
+    limitRestorePoint(leadership.getHaltSwitch());
     publishState();
     isLeader = true;
     counters.leadershipCount.incrementAndGet();
@@ -202,7 +202,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       isLeader = false;
       leadership.close();
       leadership = null;
-      checkedRestorePoint = null;
+      leaderCommit = null;
       services.distributor().onLeadershipLost();
       sendHeartbeats(getNowNs());
     }
@@ -218,7 +218,6 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   public void restoreSnapshot(byte[] snapshot) {
     state = ReplicatedState.decodeSnapshot(snapshot);
     state.startSegment();
-    discardUsedCommits();
     publishState();
   }
 
@@ -235,6 +234,16 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   @Override
   public boolean hasLostCommit() {
     return services.log().isCommitLost();
+  }
+
+  @Override
+  public boolean verifyLineages(String witnessName, List<Lineage> lineages) {
+    return rollbackDetector.verifyReport(witnessName, lineages);
+  }
+
+  @Override
+  public @Nullable LeaderCommit getLeaderCommit() {
+    return leaderCommit;
   }
 
   @Override
@@ -291,11 +300,6 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     return ingressNames.contains(name);
   }
 
-  /** Thread-safe. */
-  ReportedCommits getReportedCommits() {
-    return reportedCommits;
-  }
-
   SequencerCounters getCounters() {
     return counters;
   }
@@ -312,45 +316,32 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     services.distributor().setCommittedHash(state.getNextBatchNumber() - 1, state.getHistoryHash());
   }
 
-  /**
-   * Excludes the records that followed a rollback from a restore point that is due. Returns false
-   * while the applied entries are not yet readable; no entry may then be proposed.
-   */
-  private boolean tryCheckRestorePoint(HaltSwitch halt) {
-    RestorePoint point = halt.getUnwrittenRestorePoint();
-    if (point == null || checkedRestorePoint != null) {
-      return true;
-    }
-    checkedRestorePoint = reportedCommits.limitRestorePoint(point, services.log(), appliedIndex);
-    if (checkedRestorePoint == null) {
-      return false;
-    }
-    halt.setUnwrittenRestorePoint(checkedRestorePoint);
-    publishState();
-    return true;
+  /** Returns the epoch that other nodes and firms see, or 0 if it is not known yet. */
+  private long getPublicEpoch() {
+    return leadership != null
+        ? identity.publicEpoch()
+        : LeadershipIdentity.findPublicEpoch(state, services.log());
   }
 
-  private void discardUsedCommits() {
-    long epoch = services.log().getEpoch();
-    if (state.getRestorePoint().epoch() == epoch) {
-      reportedCommits.discardEarlierCommits(epoch);
+  /** Lowers the epoch's restore point if a witness has reported a history that diverges earlier. */
+  private void limitRestorePoint(HaltSwitch halt) {
+    RestorePoint point = halt.getRestorePoint();
+    if (point != null) {
+      halt.setRestorePoint(rollbackDetector.limitRestorePoint(point));
+      counters.restorePoint.setRelease(halt.getRestorePoint());
     }
-  }
-
-  private @Nullable RestorePoint findRestorePoint() {
-    boolean isDue =
-        leadership != null && leadership.getHaltSwitch().getUnwrittenRestorePoint() != null;
-    return isDue || checkedRestorePoint != null
-        ? checkedRestorePoint
-        : RestorePoint.findCurrent(state, services.log());
   }
 
   private void publishState() {
     document = state.getDocument();
+    rollbackDetector.setAppliedLineage(state.getLineage());
     counters.committedSequence.setRelease(state.getNextSequence() - 1);
     HaltCause cause = state.getTradingDecision().findHaltCause(services.log());
-    counters.restorePoint.setRelease(findRestorePoint());
-    long epoch = services.log().getEpoch();
+    counters.restorePoint.setRelease(
+        leadership == null
+            ? RestorePoint.findCurrent(state, services.log())
+            : leadership.getHaltSwitch().getRestorePoint());
+    long epoch = getPublicEpoch();
     boolean isConfirmed = cause != HaltCause.RESTORE;
     if (history.epoch() != epoch || history.isConfirmed() != isConfirmed) {
       history = new History(epoch, isConfirmed);
@@ -364,14 +355,14 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
 
   private void sendHeartbeats(long nowNs) {
     nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
+    services.distributor().setEpoch(getPublicEpoch());
     if (leadership != null) {
       boolean isFeedReachable = services.distributor().isFeedReachable();
       leadership.getHaltSwitch().recordFeedState(isFeedReachable, HEARTBEAT_INTERVAL_NS);
       publishState();
     }
     for (SourceHandler handler : handlers) {
-      handler.link.sendHeartbeat(
-          getLeaderTerm(), services.log().getEpoch(), state.getNextSequence());
+      handler.link.sendHeartbeat(getLeaderTerm(), getPublicEpoch(), state.getNextSequence());
       handler.advanceSilenceTimer();
       handler.idleNs += HEARTBEAT_INTERVAL_NS;
       if (handler.idleNs > SOURCE_IDLE_TIMEOUT_NS) {
@@ -392,9 +383,6 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
 
     private boolean isResponsive;
 
-    /** Such a source must not see a new commit, which would replace its evidence. */
-    private boolean hasSeenLostCommit;
-
     SourceHandler(SourceLink link) {
       this.link = link;
     }
@@ -404,7 +392,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       connection.setMaxMessageLength(FragmentWriter.MAX_FRAGMENT_LENGTH);
       handlers.add(this);
       setResponsive(true);
-      link.sendHeartbeat(getLeaderTerm(), services.log().getEpoch(), state.getNextSequence());
+      link.sendHeartbeat(getLeaderTerm(), getPublicEpoch(), state.getNextSequence());
     }
 
     @Override
@@ -419,13 +407,13 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
         link.setSourceId(heartbeat.sourceId());
         link.setDraining(heartbeat.isDraining() == Flag.YES);
         connectedSourceIds.add(heartbeat.sourceId());
-        checkCommits(heartbeat);
+        recordObservedCommit(heartbeat);
       } else if (link.getSourceId() == SourceLink.UNKNOWN_SOURCE_ID) {
         throw new FormatException("the first message of a source must be SourceHeartbeat");
       } else if (templateId == OutcomeQueryDecoder.TEMPLATE_ID) {
         var query = new OutcomeQueryDecoder().wrapAndApplyHeader(buffer, offset, header);
         outcomeQueries.addQuery(connection, query, receiveTimeNs);
-      } else if (leadership != null && !hasSeenLostCommit) {
+      } else if (leadership != null) {
         onLeaderMessage(leadership, buffer, offset, length);
       }
     }
@@ -467,49 +455,16 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       }
     }
 
-    private void checkCommits(SourceHeartbeatDecoder heartbeat) {
-      long epoch = services.log().getEpoch();
-      hasSeenLostCommit = false;
-      long reportedIndex = 0;
+    private void recordObservedCommit(SourceHeartbeatDecoder heartbeat) {
+      long epoch = getPublicEpoch();
       // A replica with an empty disk has no epoch, and must not conclude that nothing was lost.
       if (epoch == 0 || epoch == heartbeat.epoch()) {
-        checkCommit(epoch, heartbeat.observedCommitIndex(), heartbeat.observedHorizonNs());
-        reportedIndex = heartbeat.observedCommitIndex();
-        reportedCommits.recordCommit(
-            heartbeat.sourceId(),
-            false,
-            new CommitCheckpoint(epoch, reportedIndex, heartbeat.observedHorizonNs()));
+        services.log().reportObservedCommit(heartbeat.observedCommitIndex());
       }
-      // A new cluster has no epoch either, and may reuse the directory of an ingress.
-      if (epoch != 0 && epoch == heartbeat.storedEpoch()) {
-        checkCommit(epoch, heartbeat.storedCommitIndex(), heartbeat.storedHorizonNs());
-        reportedIndex = Math.max(reportedIndex, heartbeat.storedCommitIndex());
-        long storedIndex = heartbeat.storedCommitIndex();
-        if (heartbeat.hasStoredEpochEnded() == Flag.YES) {
-          reportLostCommit(epoch);
-          storedIndex = ReportedCommits.EPOCH_END_INDEX;
-        }
-        reportedCommits.recordCommit(
-            heartbeat.sourceId(),
-            true,
-            new CommitCheckpoint(epoch, storedIndex, heartbeat.storedHorizonNs()));
+      // An ingress adopts an epoch only after a leader has verified its stored commits.
+      if (epoch != 0 && epoch == heartbeat.epoch()) {
+        minReportedIndex = Math.min(minReportedIndex, heartbeat.observedCommitIndex());
       }
-      // An ingress's first heartbeat precedes its knowledge of the epoch, and so has no evidence.
-      if (!hasSeenLostCommit && (epoch == heartbeat.epoch() || epoch == heartbeat.storedEpoch())) {
-        minReportedIndex = Math.min(minReportedIndex, reportedIndex);
-      }
-    }
-
-    private void checkCommit(long epoch, long index, long horizonNs) {
-      services.log().reportObservedCommit(index);
-      if (epoch != 0 && state.getRollbackDetector().contradictsCommit(epoch, index, horizonNs)) {
-        reportLostCommit(epoch);
-      }
-    }
-
-    private void reportLostCommit(long epoch) {
-      hasSeenLostCommit = true;
-      services.log().reportLostCommit(epoch);
     }
 
     private void onLeaderMessage(Leadership current, DirectBuffer buffer, int offset, int length) {

@@ -43,7 +43,6 @@ final class SourceLink {
   private long resolvedFragmentNumber;
   private long sentFragmentNumber;
   private long commitIndex;
-  private long commitHorizonNs;
   private long horizonNs;
   private boolean isReadEnabled = true;
   private LogonState logonState = LogonState.OPEN;
@@ -198,9 +197,7 @@ final class SourceLink {
   }
 
   /** Sets the progress that the next outcomes message reports. */
-  void setProgress(
-      long resolvedFragmentNumber, long commitIndex, long commitHorizonNs, long horizonNs) {
-    this.commitHorizonNs = commitHorizonNs;
+  void setProgress(long resolvedFragmentNumber, long commitIndex, long horizonNs) {
     this.horizonNs = horizonNs;
     this.resolvedFragmentNumber = resolvedFragmentNumber;
     this.commitIndex = commitIndex;
@@ -221,7 +218,6 @@ final class SourceLink {
           .wrapAndApplyHeader(outcomes, 0, header)
           .resolvedFragmentNumber(resolvedFragmentNumber)
           .commitIndex(commitIndex)
-          .commitHorizonNs(commitHorizonNs)
           .sendTimeNs(marketClock.getTimeNs() - marketClock.getBoundNs())
           .horizonNs(horizonNs);
       sendMessage(outcomes, outcomesLength);

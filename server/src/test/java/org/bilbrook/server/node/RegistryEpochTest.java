@@ -15,6 +15,7 @@ import org.bilbrook.server.node.admin.RegistryPublisher;
 import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.Security;
@@ -47,7 +48,8 @@ class RegistryEpochTest {
     simulation.setTickNs(1_000_000);
     SimulatedNetwork network = simulation.createNetwork("ingress-1");
     network.addAgent(
-        new RegistrySubscriber(network, replicas, _ -> Security.PLAIN, holder, () -> utcTimeMs));
+        new RegistrySubscriber(
+            network, replicas, _ -> Security.PLAIN, holder, new WitnessStore(), () -> utcTimeMs));
   }
 
   @Test

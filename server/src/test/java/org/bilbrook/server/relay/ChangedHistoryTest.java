@@ -104,7 +104,7 @@ class ChangedHistoryTest {
 
   @Test
   void endsFeedAtLiveBatchOfAnotherEpoch() {
-    tree.epoch++;
+    tree.advanceEpoch();
     tree.runBatches(10);
 
     assertEquals(FeedException.Reason.HISTORY_CHANGED, ahead.error.getReason());

@@ -98,8 +98,8 @@ final class SimulatedTree {
     marketClock = new SwitchableMarketClock(simulation.getClock(), EPOCH_OFFSET_NS);
     for (NodeConfig replica : cluster.getNodes(NodeRole.REPLICA)) {
       TreeNode node = createNode(replica);
-      var distributor =
-          new QueuedBatchDistributor(node, () -> epoch, index -> observedCommitIndex = index);
+      var distributor = new QueuedBatchDistributor(node, index -> observedCommitIndex = index);
+      distributor.setEpoch(epoch);
       CommittedLog.Copy copy = log.new Copy();
       SimulatedNetwork network = (SimulatedNetwork) node.network();
       network.addAgent(distributor.createReleaseAgent());
@@ -129,12 +129,17 @@ final class SimulatedTree {
     recordersByRelay.put(name, workers.stream().map(it -> it.getContext().recorder).toList());
   }
 
+  void advanceEpoch() {
+    epoch++;
+    distributors.forEach(it -> it.setEpoch(epoch));
+  }
+
   /** Restores the log to {@code lastBatchNumber} in a new epoch, whose terms start again. */
   void restoreLog(long lastBatchNumber) {
     leader.onLeadershipLost();
     simulation.runFor(300 * MILLISECOND_NS);
     log.truncateAfter(lastBatchNumber);
-    epoch++;
+    advanceEpoch();
     term = 0;
     electLeader(0);
   }

@@ -8,8 +8,6 @@ import org.bilbrook.log.LogListener;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.ReplicatedLog;
-import org.bilbrook.log.storage.CommitCheckpoint;
-import org.bilbrook.protocol.EntryView;
 
 /** A log whose commits and leaderships the test controls. Entry i has the sparse index 10(i+1). */
 final class InMemoryLog implements ReplicatedLog {
@@ -22,7 +20,7 @@ final class InMemoryLog implements ReplicatedLog {
   long epoch = 1;
   int firstRetainedEntry;
   boolean hasLostCommit;
-  boolean isReadable = true;
+  long observedIndex;
 
   /** By term minus 1, the number of entries before it. */
   private final List<Integer> termStartCounts = new ArrayList<>();
@@ -93,19 +91,13 @@ final class InMemoryLog implements ReplicatedLog {
   }
 
   @Override
-  public void reportObservedCommit(long index) {}
+  public void reportObservedCommit(long index) {
+    observedIndex = Math.max(observedIndex, index);
+  }
 
   @Override
   public void reportLostCommit(long epoch) {
     hasLostCommit = true;
-  }
-
-  CommitCheckpoint getLastCommit() {
-    byte[] entry = committed.getLast();
-    return new CommitCheckpoint(
-        epoch,
-        (long) committed.size() * INDEX_STEP,
-        new EntryView().wrap(new UnsafeBuffer(entry), 0, entry.length).getHorizonNs());
   }
 
   @Override
@@ -125,7 +117,7 @@ final class InMemoryLog implements ReplicatedLog {
 
       @Override
       public long getLastIndex() {
-        return isReadable ? (long) committed.size() * INDEX_STEP : -1;
+        return (long) committed.size() * INDEX_STEP;
       }
 
       @Override

@@ -2,31 +2,58 @@ package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
+import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.Lineage.Span;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RollbackDetectorTest {
-  private static final long EPOCH = 7;
-
-  /** The entry at index 1024 advances the horizon from 100 to 200; markers precede it. */
+  /** In the log of epoch 1, leadership 5 ends at index 100, and leadership 6 has reached 300. */
   @ParameterizedTest
   @CsvSource({
-    "512, 100, false",
-    "960, 150, true",
-    "1024, 150, true",
-    "1024, 200, false",
-    "2048, 150, true",
-    "2048, 300, false"
+    "1, 5, 100, true, false, 0",
+    "1, 6, 300, true, false, 0",
+    "1, 5, 101, false, true, 0",
+    "1, 9, 300, false, true, 0",
+    "1, 6, 301, false, false, 301",
+    "1, 9, 301, false, false, 301",
+    "2, 9, 200, true, false, 0"
   })
-  void snapshotContradictsCommitWithSkippedHorizon(long index, long horizonNs, boolean isLost) {
-    var state = new ReplicatedState();
-    state.getRollbackDetector().recordEntry(EPOCH, 2, 1024, 100, 200);
+  void commitIsLostOnlyIfAnotherIsAppliedAtItsIndex(
+      long epoch,
+      long leadershipId,
+      long index,
+      boolean isVerified,
+      boolean isLost,
+      long expectedObservedIndex) {
+    var log = new InMemoryLog();
+    var detector = new RollbackDetector(log);
+    detector.setAppliedLineage(
+        Lineage.EMPTY.withLeadership(1, 5).withEnd(100, 3).withLeadership(1, 6).withEnd(300, 7));
+    var commit = new Lineage(List.of(), new Span(epoch, leadershipId, index, 1));
 
-    RollbackDetector detector =
-        ReplicatedState.decodeSnapshot(state.encodeSnapshot()).getRollbackDetector();
+    assertEquals(isVerified, detector.verifyReport("relay-1", List.of(commit)));
+    assertEquals(isLost, log.hasLostCommit);
+    assertEquals(expectedObservedIndex, log.observedIndex);
+  }
 
-    assertEquals(isLost, detector.contradictsCommit(EPOCH, index, horizonNs));
-    assertFalse(detector.contradictsCommit(EPOCH + 1, index, horizonNs));
+  @Test
+  void snapshotKeepsEndsOfEarlierLeaderships() {
+    var fixture = new SequencerFixture(1, 1);
+    fixture.logOn(fixture.sources.getFirst(), 0);
+    Lineage commit = fixture.getLineage();
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      fixture.replaceLeader(true);
+      fixture.runMilliseconds(10);
+    }
+
+    assertTrue(fixture.reportLineages("relay-1", commit));
+    assertFalse(fixture.log.hasLostCommit);
+    fixture.reportLineages("relay-1", commit.withEnd(commit.getLastIndex() + 1, 1));
+    assertTrue(fixture.log.hasLostCommit);
   }
 }

@@ -2,11 +2,10 @@ package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.List;
-import org.bilbrook.log.storage.CommitCheckpoint;
+import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,17 +15,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RolledBackLogTest {
   private final SequencerFixture fixture = new SequencerFixture(1, 1);
   private final ScriptedSource source = fixture.sources.getFirst();
-  private CommitCheckpoint copiedCommit;
-  private CommitCheckpoint lostCommit;
+  private Lineage copiedCommit;
+  private Lineage lostCommit;
 
   @BeforeEach
   void rollBackLog() {
     fixture.logOn(source, 0);
     commitOrders(0, 2);
-    copiedCommit = fixture.log.getLastCommit();
+    copiedCommit = fixture.getLineage();
     int copiedCount = fixture.log.committed.size();
     commitOrders(0, 3);
-    lostCommit = fixture.log.getLastCommit();
+    lostCommit = fixture.getLineage();
     fixture.log.committed.subList(copiedCount, fixture.log.committed.size()).clear();
     restartReplica(false);
   }
@@ -39,7 +38,7 @@ class RolledBackLogTest {
       commitOrders(gatewayId, ordersPerTerm);
       restartReplica(true);
     }
-    reportCommit(lostCommit, false);
+    reportCommits(lostCommit);
 
     fixture.forceRecovery();
     restartReplica(false);
@@ -51,7 +50,7 @@ class RolledBackLogTest {
   @Test
   void keptSequenceExcludesOrdersAfterRollbackToEndedEpoch() {
     commitOrdersAfterRollback();
-    reportCommit(copiedCommit, true);
+    reportCommits(copiedCommit, copiedCommit.withLeadership(77, 5).withEnd(1000, 6));
 
     fixture.forceRecovery();
 
@@ -63,10 +62,10 @@ class RolledBackLogTest {
     commitOrdersAfterRollback();
     int copiedCount = fixture.log.committed.size();
     commitOrders(1, 3);
-    CommitCheckpoint secondLostCommit = fixture.log.getLastCommit();
+    Lineage secondLostCommit = fixture.getLineage();
     fixture.log.committed.subList(copiedCount, fixture.log.committed.size()).clear();
     restartReplica(false);
-    fixture.sequencer.getReportedCommits().setPeerCommits(List.of(lostCommit, secondLostCommit));
+    reportCommits(lostCommit, secondLostCommit);
 
     fixture.forceRecovery();
 
@@ -74,27 +73,79 @@ class RolledBackLogTest {
   }
 
   @Test
-  void restartedLeaderUsesCommitsOfPeersOnceLogIsReadable() {
+  void reportAfterRecoveryLowersKeptSequenceDurably() {
     commitOrdersAfterRollback();
     restartReplica(true);
-    fixture
-        .sequencer
-        .getReportedCommits()
-        .setPeerCommits(List.of(fixture.log.getLastCommit(), lostCommit, copiedCommit));
-    fixture.log.isReadable = false;
+    fixture.forceRecovery();
+
+    reportCommits(lostCommit);
+    assertEquals(2, getKeptSequence());
+    restartReplica(true);
+
+    assertEquals(2, getKeptSequence());
+  }
+
+  @Test
+  void recoveryThatIsRepeatedFromCopyOfLogExcludesOrdersAfterRollback() {
+    commitOrdersAfterRollback();
+    var witness = new WitnessStore();
+    witness.recordCommit(lostCommit);
+    witness.recordCommit(fixture.getLineage());
+    int copiedCount = fixture.log.committed.size();
+    fixture.forceRecovery();
+    fixture.haltTrading();
+    witness.recordCommit(fixture.getLineage());
+
+    restoreLog(copiedCount);
+    reportCommits(witness.getLineages().toArray(Lineage[]::new));
+
+    assertEquals(2, getKeptSequence());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 6", "1, 2"})
+  void undoneRestoreLowersKeptSequenceOnlyIfItTraded(int orderCount, long expectedSequence) {
+    commitOrdersAfterRollback();
+    Lineage restored = copiedCommit.withLeadership(77, 5).withEnd(1000, 3 + orderCount);
+    reportCommits(copiedCommit, restored);
+    assertTrue(fixture.log.hasLostCommit);
 
     fixture.forceRecovery();
-    assertNull(getKeptSequence());
-    fixture.log.isReadable = true;
-    fixture.runMilliseconds(10);
 
+    assertEquals(expectedSequence, getKeptSequence());
+  }
+
+  @Test
+  void keptSequenceIsEndOfBackupAfterManyLostLeaderships() {
+    commitOrdersAfterRollback();
+    int copiedCount = fixture.log.committed.size();
+    for (int gatewayId = 2; gatewayId < 40; gatewayId++) {
+      restartReplica(true);
+      fixture.logOn(source, gatewayId);
+      commitOrders(gatewayId, 1);
+    }
+    Lineage lastCommit = fixture.getLineage();
+
+    restoreLog(copiedCount);
+    reportCommits(lastCommit);
+
+    assertEquals(6, getKeptSequence());
+  }
+
+  @Test
+  void historyOfAnotherClusterDoesNotLowerKeptSequence() {
+    reportCommits(Lineage.EMPTY.withLeadership(77, 5).withEnd(1000, 50));
+
+    fixture.forceRecovery();
+
+    assertFalse(fixture.log.hasLostCommit);
     assertEquals(2, getKeptSequence());
   }
 
   @Test
   void secondRecoveryIgnoresCommitsOfFirstEpoch() {
     commitOrdersAfterRollback();
-    reportCommit(lostCommit, false);
+    reportCommits(lostCommit);
     fixture.forceRecovery();
     fixture.haltTrading();
 
@@ -106,7 +157,7 @@ class RolledBackLogTest {
   @Test
   void secondRecoveryBeforeHaltExcludesOrdersAfterRollback() {
     commitOrdersAfterRollback();
-    reportCommit(lostCommit, false);
+    reportCommits(lostCommit);
     fixture.forceRecovery();
     restartReplica(true);
 
@@ -115,13 +166,12 @@ class RolledBackLogTest {
     assertEquals(2, getKeptSequence());
   }
 
-  /** Without a rollback, the lost commit's horizon can precede the last entry's proposal time. */
   @Test
   void keptSequenceIsEndOfLogThatLacksOnlyLaterCommits() {
     commitOrdersAfterRollback();
-    CommitCheckpoint lastCommit = fixture.log.getLastCommit();
-    fixture.sequencer.getReportedCommits().setPeerCommits(List.of(copiedCommit));
-    reportCommit(new CommitCheckpoint(1, lastCommit.index() + 10, lastCommit.horizonNs()), false);
+    Lineage lastCommit = fixture.getLineage();
+    fixture.reportLineages("ingress-2", copiedCommit);
+    reportCommits(lastCommit.withEnd(lastCommit.getLastIndex() + 10, 9));
 
     fixture.forceRecovery();
 
@@ -134,14 +184,12 @@ class RolledBackLogTest {
     for (int gatewayId = 1; gatewayId <= 5; gatewayId++) {
       fixture.logOn(source, gatewayId);
     }
-    CommitCheckpoint lastCommit = fixture.log.getLastCommit();
-    assertTrue(lastCommit.index() > lostCommit.index());
-    assertEquals(copiedCommit.horizonNs(), lastCommit.horizonNs());
+    Lineage lastCommit = fixture.getLineage();
+    assertTrue(lastCommit.getLastIndex() > lostCommit.getLastIndex());
 
-    reportCommit(copiedCommit, false);
-    reportCommit(lastCommit, false);
+    reportCommits(copiedCommit, lastCommit);
     assertFalse(fixture.log.hasLostCommit);
-    reportCommit(lostCommit, false);
+    reportCommits(lostCommit);
 
     assertTrue(fixture.log.hasLostCommit);
   }
@@ -163,9 +211,13 @@ class RolledBackLogTest {
     fixture.awaitResumption();
   }
 
-  private void reportCommit(CommitCheckpoint commit, boolean hasEpochEnded) {
-    source.reportStoredCommit(commit, hasEpochEnded);
-    fixture.runMilliseconds(10);
+  private void restoreLog(int entryCount) {
+    fixture.log.restoreEntries(entryCount);
+    restartReplica(false);
+  }
+
+  private void reportCommits(Lineage... commits) {
+    fixture.reportLineages("ingress-1", commits);
   }
 
   private Long getKeptSequence() {

@@ -11,7 +11,6 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
-import org.bilbrook.log.storage.CommitCheckpoint;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.OutcomeBlock;
@@ -94,21 +93,14 @@ final class ScriptedSource implements ConnectionHandler {
   }
 
   /** Reports a commit that the ingress stored before its start; epoch 0 reports none. */
-  void reportStoredCommit(long epoch, long index) {
-    reportStoredCommit(new CommitCheckpoint(epoch, index, index == 0 ? 0 : Long.MAX_VALUE), false);
-  }
-
-  void reportStoredCommit(CommitCheckpoint commit, boolean hasEpochEnded) {
+  void reportObservedCommit(long epoch, long index) {
     var heartbeat =
         new SourceHeartbeatEncoder()
             .wrapAndApplyHeader(message, 0, header)
             .sourceId(sourceId)
             .isDraining(Flag.NO)
-            .epoch(0)
-            .storedEpoch(commit.epoch())
-            .hasStoredEpochEnded(hasEpochEnded ? Flag.YES : Flag.NO)
-            .storedCommitIndex(commit.index())
-            .storedHorizonNs(commit.horizonNs());
+            .epoch(epoch)
+            .observedCommitIndex(index);
     connection.send(message, 0, heartbeat.limit());
   }
 

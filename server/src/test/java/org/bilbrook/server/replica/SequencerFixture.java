@@ -14,6 +14,7 @@ import org.bilbrook.protocol.Model;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.replica.ScriptedSource.OrderId;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -94,6 +95,17 @@ final class SequencerFixture implements BatchDistributor {
     var result = sequencer.setHalted(true);
     runMilliseconds(10);
     assertTrue(result.getNow(false));
+  }
+
+  Lineage getLineage() {
+    return sequencer.getLeaderCommit().lineage();
+  }
+
+  /** Delivers the report of a node, and returns whether the log has all of its commits. */
+  boolean reportLineages(String witnessName, Lineage... lineages) {
+    boolean isVerified = sequencer.verifyLineages(witnessName, List.of(lineages));
+    runMilliseconds(10);
+    return isVerified;
   }
 
   void awaitResumption() {

@@ -393,7 +393,7 @@ class SequencerTest {
       assertNull(archive.readBatch(10));
       assertNull(archive.readBatchWithSequence(19));
 
-      fixture.log.firstRetainedEntry = 5;
+      fixture.log.firstRetainedEntry = 6;
       assertEquals(3, archive.readFirstBatch().getBatchNumber());
       assertNull(archive.readBatch(2));
       assertNull(archive.readBatchWithSequence(4));

@@ -3,6 +3,8 @@ package org.bilbrook.server.replica;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.random.RandomGenerator;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.ordering.PreparedModel;
@@ -39,6 +41,7 @@ public final class SimulatedLeader {
   private final Simulation simulation;
   private final MarketClock marketClock;
   private final SequencerSettings settings;
+  private final Random identifierRandom = new Random(1);
   private SimulatedNetwork network;
   private Sequencer sequencer;
 
@@ -63,8 +66,10 @@ public final class SimulatedLeader {
                 simulation.getClock(),
                 Runnable::run,
                 Runnable::run,
-                simulation.getRandom()),
+                new LeaderRandom()),
             outcomeQueries);
+    // The leadership commits its first entry before a source connects.
+    sequencer.doWork();
     log.poll(sequencer);
     network = simulation.createNetwork(address.getHostString());
     network.listen(address, Security.PLAIN, sequencer::acceptSource);
@@ -143,5 +148,18 @@ public final class SimulatedLeader {
       }
     }
     return feed;
+  }
+
+  /** Draws leadership identifiers apart, so that they do not shift the workload of a seed. */
+  private final class LeaderRandom implements RandomGenerator {
+    @Override
+    public long nextLong() {
+      return simulation.getRandom().nextLong();
+    }
+
+    @Override
+    public long nextLong(long origin, long bound) {
+      return identifierRandom.nextLong(origin, bound);
+    }
   }
 }

@@ -1,6 +1,8 @@
 package org.bilbrook.server.replica;
 
+import static org.bilbrook.server.StoredFixture.EPOCH_0_3_0;
 import static org.bilbrook.server.StoredFixture.RELEASE_0_1_0;
+import static org.bilbrook.server.StoredFixture.RELEASE_0_3_0;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -22,6 +24,7 @@ import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.RegistryCodec;
+import org.bilbrook.server.node.witness.Lineage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -48,16 +51,27 @@ class StoredStateTest {
   @Test
   void contradictsCommitWithinEntriesOfFirstRelease() throws IOException {
     ReplicatedState state = ReplicatedState.decodeSnapshot(readSnapshotState());
-    long horizonNs = state.getHorizonNs();
-    var buffer = new UnsafeBuffer(new byte[EntryView.HEADER_LENGTH]);
-    EntryView.writeHeader(buffer, 1, 1, horizonNs, 0, 0, 0);
+    assertReachesFinalState(state, LogFiles.SEGMENT_LENGTH);
+    var log = new InMemoryLog();
+    var detector = new RollbackDetector(log);
+    detector.setAppliedLineage(state.getLineage());
 
-    state.sampleHorizon(
-        7, 9, LogFiles.SEGMENT_LENGTH, new EntryView().wrap(buffer, 0, buffer.capacity()));
+    detector.verifyReport(
+        "ingress-1", List.of(Lineage.EMPTY.withLeadership(log.epoch, 5).withEnd(4096, 9)));
 
-    assertTrue(state.getRollbackDetector().contradictsCommit(7, 4096, horizonNs - 1));
-    assertFalse(
-        state.getRollbackDetector().contradictsCommit(7, LogFiles.SEGMENT_LENGTH, horizonNs));
+    assertTrue(log.hasLostCommit);
+  }
+
+  @Test
+  void rebuildsStateFromSnapshotOfRelease030() throws IOException {
+    byte[] content = Files.readAllBytes(RELEASE_0_3_0.resolve("log/odd.snapshot"));
+
+    var state = ReplicatedState.decodeSnapshot(Snapshot.decode(content).getState());
+
+    assertEquals(151, state.getNextSequence());
+    assertEquals(new RestorePoint(EPOCH_0_3_0, 100, 0), state.getRestorePoint());
+    assertEquals(new TradingDecision(EPOCH_0_3_0, false), state.getTradingDecision());
+    assertEquals(List.of("demo", "acme", "revoked"), getFirmNames(state.getDocument()));
   }
 
   @Test
@@ -90,7 +104,9 @@ class StoredStateTest {
   private static void assertReachesFinalState(ReplicatedState state, long firstIndex) {
     try (LogReader reader = LogDirectory.createReaderFactory(LOG_DIRECTORY).get()) {
       for (long index = firstIndex; reader.readEntry(index); index = reader.getEntryIndex() + 1) {
-        state.applyEntry(new EntryView().wrap(reader.getEntry(), 0, reader.getEntry().capacity()));
+        state.applyEntry(
+            reader.getEntryIndex(),
+            new EntryView().wrap(reader.getEntry(), 0, reader.getEntry().capacity()));
       }
     }
     assertEquals(211, state.getNextSequence());

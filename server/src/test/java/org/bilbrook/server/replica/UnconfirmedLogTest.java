@@ -2,7 +2,7 @@ package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.bilbrook.log.storage.CommitCheckpoint;
+import org.bilbrook.server.node.witness.Lineage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,10 +16,10 @@ class UnconfirmedLogTest {
   @ParameterizedTest
   @CsvSource({"0, 0, false", "1, 1000000000, false", "1, 0, true"})
   void publishesEndOnlyIfLogHasCommitOfIngress(
-      long storedEpoch, long storedIndex, boolean isEndExpected) {
+      long epoch, long commitIndex, boolean isEndExpected) {
     restartWithPendingEnd();
 
-    fixture.sources.getLast().reportStoredCommit(storedEpoch, storedIndex);
+    fixture.sources.getLast().reportObservedCommit(epoch, commitIndex);
     runHealthySource(AFTER_LEASE_MS);
 
     assertEquals(isEndExpected ? 1 : 0, fixture.sequencer.getCounters().committedSequence.get());
@@ -28,13 +28,14 @@ class UnconfirmedLogTest {
   @Test
   void keptSequenceExcludesEndIfSecondIngressHasLostCommit() {
     disconnectGateway();
-    var lostCommit = new CommitCheckpoint(1, 1_000_000_000, fixture.getTimeNs());
+    Lineage lostCommit = fixture.getLineage().withEnd(1_000_000_000, 5);
     restartReplica(false);
 
-    fixture.sources.getLast().reportStoredCommit(1, 0);
+    fixture.sources.getLast().reportObservedCommit(1, 0);
     runHealthySource(AFTER_LEASE_MS);
-    fixture.sources.getFirst().reportStoredCommit(lostCommit, false);
+    fixture.reportLineages("ingress-2", lostCommit);
     fixture.runMilliseconds(10);
+    fixture.reportLineages("ingress-2", lostCommit);
     fixture.forceRecovery();
 
     assertEquals(1, fixture.sequencer.getCounters().committedSequence.get());
@@ -44,11 +45,11 @@ class UnconfirmedLogTest {
   @Test
   void publishesEndAfterSnapshotThatNoEntryFollows() {
     disconnectGateway();
-    CommitCheckpoint lastCommit = fixture.log.getLastCommit();
+    long lastIndex = fixture.getLineage().getLastIndex();
     restartReplica(true);
     assertEquals(0, fixture.sequencer.getCounters().committedSequence.get());
 
-    fixture.sources.getLast().reportStoredCommit(lastCommit, false);
+    fixture.sources.getLast().reportObservedCommit(1, lastIndex);
     runHealthySource(AFTER_LEASE_MS);
 
     assertEquals(1, fixture.sequencer.getCounters().committedSequence.get());

@@ -31,6 +31,11 @@ final class EarlyDistributor implements BatchDistributor {
   }
 
   @Override
+  public void setEpoch(long epoch) {
+    delegate.setEpoch(epoch);
+  }
+
+  @Override
   public void onLeadershipLost() {
     delegate.onLeadershipLost();
   }

@@ -48,6 +48,9 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   /** The true time of the order with gateway sequence number n is at index n - 1. */
   private final List<Long> trueTimesNs = new ArrayList<>();
 
+  /** Whether a process presents the last receipt of its predecessor. */
+  boolean keepsReceipt = true;
+
   private ClientProcess newestProcess;
   private ClientProcess sessionOwner;
   private long misreportedErrorNs;
@@ -80,7 +83,16 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
 
   @Override
   void start() {
-    newestProcess = new ClientProcess();
+    startWithReceipt(keepsReceipt && newestProcess != null ? getClient().getReceipt() : "");
+  }
+
+  void startWithReceipt(String receipt) {
+    newestProcess = new ClientProcess(receipt);
+  }
+
+  /** Returns the client of the running or the last process. */
+  EmbeddedGatewayClient getClient() {
+    return newestProcess.client;
   }
 
   /** Also replaces a process that the delayed logon of a dead predecessor has fenced. */
@@ -207,9 +219,10 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     private long lastOutcomeSequence;
     private boolean wasAtPreferredIngress;
 
-    ClientProcess() {
+    ClientProcess(String receipt) {
       SimulatedNetwork network = createNetwork();
-      client = new EmbeddedGatewayClient(settings, network, this, createRandom());
+      client =
+          new EmbeddedGatewayClient(settings.withReceipt(receipt), network, this, createRandom());
       network.addAgent(this);
     }
 

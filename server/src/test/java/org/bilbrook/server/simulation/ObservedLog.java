@@ -66,6 +66,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
   }
 
   @Override
+  public boolean isEpochDerived() {
+    return log.isEpochDerived();
+  }
+
+  @Override
   public boolean isSpaceExhausted() {
     return log.isSpaceExhausted();
   }

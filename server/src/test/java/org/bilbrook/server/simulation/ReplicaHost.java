@@ -7,6 +7,8 @@ import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.SimulatedReplica;
 import org.bilbrook.log.consensus.GateBypass;
 import org.bilbrook.log.replica.LogReplica;
+import org.bilbrook.server.node.admin.RegistryHolder;
+import org.bilbrook.server.node.admin.RegistryPublisher;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
@@ -16,6 +18,7 @@ import org.bilbrook.server.replica.health.LeaderMonitor;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.transport.MemoryDisk;
+import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 
 /** A replica: the real log, sequencer, release thread and replay server. */
@@ -61,6 +64,7 @@ final class ReplicaHost extends ServiceHost {
             Runnable::run,
             Runnable::run);
     LeaderMonitor.start(getContext(), replica);
+    startRegistryPublisher();
     createNetwork().addAgent(new LogTailer(this, replica.openReader()));
   }
 
@@ -125,6 +129,16 @@ final class ReplicaHost extends ServiceHost {
         random.nextInt(3) == 0
             ? log.createEmptyDisk()
             : oldDisks.get(random.nextInt(oldDisks.size())).createCopy());
+  }
+
+  private void startRegistryPublisher() {
+    SimulatedNetwork network = createNetwork();
+    var publisher = new RegistryPublisher(sequencer, new RegistryHolder(), network.getClock());
+    network.listen(
+        config.getBindAddress(config.ports().getAdminPort()),
+        Security.forMutualServer(getContext().getTlsMaterial()),
+        _ -> publisher);
+    network.addAgent(publisher);
   }
 
   /** Returns whether the disk was replaced and the replica was not seen restored since. */

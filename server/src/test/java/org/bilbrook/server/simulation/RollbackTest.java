@@ -9,30 +9,31 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.agrona.concurrent.Agent;
+import org.bilbrook.client.gateway.GatewayState;
 import org.bilbrook.log.LogStatus;
-import org.bilbrook.log.storage.CommitCheckpoint;
 import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.server.node.admin.AdminJson;
-import org.bilbrook.server.node.admin.FirmRegistry;
-import org.bilbrook.server.node.admin.RegistryHolder;
-import org.bilbrook.server.node.admin.RegistryPublisher;
-import org.bilbrook.server.node.admin.RegistrySubscriber;
+import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.transport.ExpectedFailure;
+import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.ReceiptKey;
+import org.bilbrook.server.node.witness.WitnessFile;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.MemoryDisk;
-import org.bilbrook.transport.Security;
-import org.bilbrook.transport.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An ingress's disk reveals a rollback of every replica, and blocks no other start. */
+/** Any witness reveals a rollback of every replica, and blocks no other start. */
 class RollbackTest {
   private ScriptedRun run;
   private SimulatedCluster cluster;
   private List<ServiceHost> ingresses;
+  private ServiceHost relay;
+  private GatewayHost gateway;
   private List<MemoryDisk> oldDisks;
   private long initialEpoch;
 
@@ -43,6 +44,9 @@ class RollbackTest {
     cluster = run.cluster;
     ingresses =
         cluster.services.stream().filter(it -> it.config.role() == NodeRole.INGRESS).toList();
+    relay = cluster.services.getLast();
+    assertEquals(NodeRole.RELAY, relay.config.role());
+    gateway = cluster.gateways.getFirst();
     initialEpoch = run.findLeader().log.getLog().getEpoch();
     cluster.services.forEach(SimulatedHost::crash);
     oldDisks = cluster.replicas.stream().map(it -> it.log.getDisk().createCopy()).toList();
@@ -69,8 +73,8 @@ class RollbackTest {
   @Test
   void lateIngressStopsLogThatHasGrownPastItsCommit() {
     ServiceHost lateIngress = ingresses.getLast();
-    long lostIndex = CommitCheckpoint.loadCheckpoints(lateIngress.dataDisk).getLast().index();
-    ingresses.getFirst().dataDisk.deleteFile("commit");
+    long lostIndex = loadLastLineage(lateIngress).getLastIndex();
+    eraseEvidenceExcept(List.of(lateIngress));
     rollBackReplicas();
     cluster.services.stream().filter(it -> !it.equals(lateIngress)).forEach(SimulatedHost::start);
     cluster.gateways.forEach(SimulatedHost::start);
@@ -80,16 +84,15 @@ class RollbackTest {
     lateIngress.start();
 
     run.runForMs(500);
-    assertEquals(
-        lostIndex, CommitCheckpoint.loadCheckpoints(lateIngress.dataDisk).getLast().index());
+    assertEquals(lostIndex, loadLineages(lateIngress).getFirst().getLastIndex());
     assertOnlyForcedRecoveryElectsLeader();
   }
 
   @Test
   void lateIngressStopsReplicasThatRestartedFromLaterSnapshots() {
     ServiceHost lateIngress = ingresses.getLast();
-    long lostIndex = CommitCheckpoint.loadCheckpoints(lateIngress.dataDisk).getLast().index();
-    ingresses.getFirst().dataDisk.deleteFile("commit");
+    long lostIndex = loadLastLineage(lateIngress).getLastIndex();
+    eraseEvidenceExcept(List.of(lateIngress));
     rollBackReplicas();
     cluster.hosts.stream().filter(it -> !it.equals(lateIngress)).forEach(SimulatedHost::start);
     runUntilSnapshotsExceed(lostIndex);
@@ -104,9 +107,9 @@ class RollbackTest {
   /** The rollback may have undone a revocation. */
   @Test
   void relayServesNoFeedAfterLateIngressRevealsRollback() {
+    eraseEvidenceExcept(ingresses);
     rollBackReplicas();
     cluster.services.stream().filter(it -> !ingresses.contains(it)).forEach(SimulatedHost::start);
-    startRegistryDistribution();
     run.runForMs(3000);
     ingresses.forEach(SimulatedHost::start);
     run.runForMs(1500);
@@ -116,8 +119,157 @@ class RollbackTest {
     participant.start();
     run.runForMs(3000);
 
-    assertTrue(cluster.registry.hasLostCommit());
+    assertTrue(relay.getContext().subscribedRegistry.get().hasLostCommit());
     assertEquals(1, participant.getNextSequence());
+  }
+
+  @Test
+  void relayThatSawLostCommitNeverLoadsOldRegistry() {
+    eraseEvidenceExcept(List.of(relay));
+    rollBackReplicas();
+    cluster.hosts.stream().filter(it -> !it.equals(relay)).forEach(SimulatedHost::start);
+    run.runForMs(5000);
+    long commitIndex = run.findLeader().log.getLog().getStatus().commitIndex();
+    assertTrue(commitIndex > loadLastLineage(relay).getLastIndex());
+
+    relay.start();
+    run.runForMs(500);
+
+    assertNoLeader();
+    assertFalse(relay.getContext().subscribedRegistry.get().isLoaded());
+  }
+
+  @Test
+  void relaysThatStartBeforeIngressesServeNoFeed() {
+    rollBackReplicas();
+    cluster.services.stream().filter(it -> !ingresses.contains(it)).forEach(SimulatedHost::start);
+    var participant = new ParticipantHost(cluster, 0);
+
+    participant.start();
+    run.runForMs(4000);
+
+    assertEquals(1, participant.getNextSequence());
+    assertNoLeader();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receiptAloneRevealsRollbackAndLimitsKeptSequence(boolean hasLogGrown) {
+    eraseEvidenceExcept(List.of(gateway));
+    rollBackReplicas();
+    cluster.haltsAfterRestore = true;
+    cluster.services.forEach(SimulatedHost::start);
+    run.runForMs(3000);
+    long copiedSequence = readLeaderStatus("committed_sequence");
+    if (hasLogGrown) {
+      cluster.gateways.stream().filter(it -> !it.equals(gateway)).forEach(SimulatedHost::start);
+      run.runForMs(5000);
+      assertTrue(readLeaderStatus("committed_sequence") > copiedSequence);
+    }
+
+    gateway.start();
+    run.runForMs(500);
+
+    assertNoLeader();
+    assertEquals(GatewayState.CONNECTING, gateway.getClient().getState());
+    // The ingress has stored the receipt, so the evidence outlasts the gateway and every process.
+    cluster.hosts.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::crash);
+    gateway.keepsReceipt = false;
+    cluster.services.forEach(SimulatedHost::start);
+    run.runForMs(500);
+    assertOnlyForcedRecoveryElectsLeader();
+    assertEquals(copiedSequence, readLeaderStatus("kept_sequence"));
+  }
+
+  @Test
+  void receiptOfLaterEpochRevealsCompleteCopyOfEarlierEpoch() {
+    oldDisks = cluster.replicas.stream().map(it -> it.log.getDisk().createCopy()).toList();
+    restoreOldDisk();
+    assertNewEpochIsStored();
+    cluster.hosts.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::crash);
+    eraseEvidenceExcept(List.of(gateway));
+
+    rollBackReplicas();
+    cluster.services.forEach(SimulatedHost::start);
+    gateway.start();
+    run.runForMs(4000);
+
+    assertOnlyForcedRecoveryElectsLeader();
+  }
+
+  @Test
+  void receiptsOfEndedAndAbandonedEpochsStopNothing() {
+    String lostReceipt = gateway.getClient().getReceipt();
+    restoreOldDisk();
+    assertNewEpochIsStored();
+    String abandonedReceipt = gateway.getClient().getReceipt();
+    cluster.hosts.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::crash);
+    restoreOldDisk();
+    assertNewEpochIsStored();
+
+    assertNotEquals(lostReceipt, abandonedReceipt);
+    assertTradesAfterLogonWith(lostReceipt);
+    assertTradesAfterLogonWith(abandonedReceipt);
+  }
+
+  @Test
+  void replayedAndInventedReceiptsStopNothing() {
+    String oldReceipt = gateway.getClient().getReceipt();
+    cluster.hosts.forEach(SimulatedHost::start);
+    run.runForMs(4000);
+    Lineage invented = loadLastLineage(relay).withLeadership(initialEpoch, 5).withEnd(1, 1);
+
+    assertTradesAfterLogonWith(oldReceipt);
+    assertTradesAfterLogonWith(
+        new ReceiptKey(new byte[ReceiptKey.LENGTH], 0).createReceipt(invented));
+    gateway.crash();
+    gateway.startWithReceipt(oldReceipt.substring(0, oldReceipt.length() - 32) + "A".repeat(32));
+    run.runForMs(1000);
+
+    assertEquals(GatewayState.REJECTED, gateway.getClient().getState());
+    assertTradesAfterLogonWith("");
+  }
+
+  /** The limit in principle: nobody can tell this start from one on the disks as they were. */
+  @Test
+  void rollbackWithoutWitnessKeepsEveryRecordOfCopy() {
+    long copiedSequence = cluster.checker.getLastSequence();
+    oldDisks = cluster.replicas.stream().map(it -> it.log.getDisk().createCopy()).toList();
+    cluster.hosts.forEach(SimulatedHost::start);
+    run.runForMs(4000);
+    cluster.hosts.forEach(SimulatedHost::crash);
+    eraseEvidenceExcept(List.of());
+
+    rollBackReplicas();
+    cluster.services.forEach(SimulatedHost::start);
+    var participant = new ParticipantHost(cluster, 0);
+    participant.start();
+    run.runForMs(4000);
+
+    assertEquals(initialEpoch, run.findLeader().log.getLog().getEpoch());
+    assertTrue(participant.getNextSequence() > copiedSequence);
+    assertTrue(participant.getNextSequence() < cluster.checker.getLastSequence());
+  }
+
+  /** The bound of that limit. */
+  @Test
+  void everyNodeAndGatewayWitnessesCommitWithin200Ms() throws IOException {
+    cluster.hosts.forEach(SimulatedHost::start);
+    run.runForMs(4000);
+    var key = new ReceiptKey(new CertificateStore(cluster.config).loadReceiptKey("ingress-1"), 0);
+
+    for (int round = 0; round < 10; round++) {
+      run.runForMs(11);
+      Lineage commit = run.findLeader().getSequencer().getLeaderCommit().lineage();
+      run.runForMs(200);
+
+      cluster.services.stream()
+          .filter(it -> it.config.role() != NodeRole.REPLICA)
+          .forEach(it -> assertTrue(loadLastLineage(it).coversLineage(commit), it.name));
+      for (GatewayHost host : cluster.gateways) {
+        assertTrue(key.openReceipt(host.getClient().getReceipt()).coversLineage(commit), host.name);
+      }
+    }
   }
 
   @Test
@@ -143,7 +295,6 @@ class RollbackTest {
     cluster.hosts.stream()
         .filter(it -> !it.equals(ingresses.getLast()))
         .forEach(SimulatedHost::start);
-    startRegistryDistribution();
     run.runForMs(5000);
     run.assertTrading();
 
@@ -151,7 +302,7 @@ class RollbackTest {
 
     for (int step = 0; step < 300; step++) {
       run.runForMs(10);
-      assertFalse(cluster.registry.hasLostCommit());
+      assertFalse(relay.getContext().subscribedRegistry.get().hasLostCommit());
     }
     run.assertTrading();
   }
@@ -159,7 +310,7 @@ class RollbackTest {
   @Test
   void lateIngressJoinsReplicasThatLostNothing() {
     ServiceHost lateIngress = ingresses.getLast();
-    long storedIndex = CommitCheckpoint.loadCheckpoints(lateIngress.dataDisk).getLast().index();
+    long storedIndex = loadLastLineage(lateIngress).getLastIndex();
     cluster.hosts.stream().filter(it -> !it.equals(lateIngress)).forEach(SimulatedHost::start);
     runUntilSnapshotsExceed(storedIndex);
     cluster.hosts.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::crash);
@@ -199,7 +350,6 @@ class RollbackTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-stale-ingress-confirms-rollback.md")
   void keptSequenceIncludesTermsThatRevealingIngressMissed() {
     ServiceHost staleIngress = ingresses.getLast();
     long staleSequence = cluster.checker.getLastSequence();
@@ -219,8 +369,7 @@ class RollbackTest {
     cluster.services.forEach(SimulatedHost::start);
     assertOnlyForcedRecoveryElectsLeader();
 
-    JsonNode status = AdminJson.MAPPER.valueToTree(run.findLeader().getContext().collectStatus());
-    long keptSequence = status.findValue("kept_sequence").asLong();
+    long keptSequence = readLeaderStatus("kept_sequence");
     assertTrue(keptSequence >= acknowledgedSequence, keptSequence + " < " + acknowledgedSequence);
   }
 
@@ -243,7 +392,7 @@ class RollbackTest {
   void clusterTradesAfterPowerLossWithUnusableIngressDisks() {
     cluster.replicas.forEach(it -> it.log.getDisk().cutPower());
     ingresses.getFirst().dataDisk.setFailing(true);
-    ingresses.getLast().dataDisk.flipBit("commit", 20);
+    ingresses.getLast().dataDisk.flipBit(WitnessFile.FILE_NAME, 20);
     cluster.hosts.forEach(SimulatedHost::start);
 
     run.runForMs(4000);
@@ -252,48 +401,38 @@ class RollbackTest {
     assertEquals(initialEpoch, run.findLeader().log.getLog().getEpoch());
   }
 
-  /**
-   * Gives every node the registry state that a subscriber receives, with the simulation's firms.
-   */
-  private void startRegistryDistribution() {
-    for (ReplicaHost replica : cluster.replicas) {
-      SimulatedNetwork network = replica.createNetwork();
-      var publisher =
-          new RegistryPublisher(replica.getSequencer(), new RegistryHolder(), network.getClock());
-      network.listen(
-          replica.config.getBindAddress(replica.config.ports().getAdminPort()),
-          Security.PLAIN,
-          _ -> publisher);
-      network.addAgent(publisher);
-    }
-    var holder = new RegistryHolder();
-    SimulatedNetwork network = run.simulation.createNetwork("subscriber");
-    network.addAgent(
-        new RegistrySubscriber(
-            network,
-            cluster.config.getNodes(NodeRole.REPLICA),
-            _ -> Security.PLAIN,
-            holder,
-            () -> 1));
-    network.addAgent(
-        new Agent() {
-          private FirmRegistry appliedRegistry;
+  private static Lineage loadLastLineage(ServiceHost host) {
+    return loadLineages(host).getLast();
+  }
 
-          @Override
-          public int doWork() {
-            if (!holder.get().equals(appliedRegistry)) {
-              appliedRegistry = holder.get();
-              cluster.registry =
-                  TestRegistries.withFirms(appliedRegistry, cluster.registry.getFirms());
-            }
-            return 0;
-          }
+  private static List<Lineage> loadLineages(ServiceHost host) {
+    var store = new WitnessStore();
+    new WitnessFile(store, host.dataDisk::createCopy).syncDisk();
+    return store.getLineages();
+  }
 
-          @Override
-          public String roleName() {
-            return "registry-copier";
-          }
-        });
+  /** Leaves only {@code witnesses} with evidence. */
+  private void eraseEvidenceExcept(List<? extends SimulatedHost> witnesses) {
+    cluster.gateways.forEach(it -> it.keepsReceipt = witnesses.contains(it));
+    cluster.services.stream()
+        .filter(it -> it.config.role() != NodeRole.REPLICA && !witnesses.contains(it))
+        .forEach(it -> it.dataDisk.deleteFile(WitnessFile.FILE_NAME));
+  }
+
+  private long readLeaderStatus(String fieldName) {
+    JsonNode status = AdminJson.MAPPER.valueToTree(run.findLeader().getContext().collectStatus());
+    return status.findValue(fieldName).asLong();
+  }
+
+  private void assertTradesAfterLogonWith(String receipt) {
+    long term = run.getTerm();
+    gateway.crash();
+    gateway.startWithReceipt(receipt);
+    run.runForMs(1000);
+    long startNs = run.simulation.getTimeNs();
+    run.runForMs(500);
+    assertTrue(gateway.getLastAcknowledgedTrueTimeNs() > startNs, gateway::describeState);
+    assertEquals(term, run.getTerm());
   }
 
   private void restoreOldDisk() {
@@ -344,7 +483,6 @@ class RollbackTest {
     run.runForMs(3000);
     long epoch = run.findLeader().log.getLog().getEpoch();
     assertNotEquals(initialEpoch, epoch);
-    assertEquals(
-        epoch, CommitCheckpoint.loadCheckpoints(ingresses.getLast().dataDisk).getLast().epoch());
+    assertEquals(epoch, loadLastLineage(ingresses.getLast()).getEpoch());
   }
 }

@@ -2,17 +2,19 @@ package org.bilbrook.server.simulation;
 
 import java.util.Random;
 import org.bilbrook.server.ingress.IngressService;
+import org.bilbrook.server.node.ControlService;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.relay.RelayService;
 import org.bilbrook.transport.MemoryDisk;
+import org.bilbrook.transport.SimulatedNetwork;
 
 /** An ingress or a relay; also the base of a replica. */
 class ServiceHost extends SimulatedHost {
   final NodeConfig config;
 
-  /** The data directory of an ingress. */
+  /** The data directory of an ingress or a relay. */
   final MemoryDisk dataDisk = new MemoryDisk(new Random(0), () -> 0);
 
   private final long maxClockErrorNs;
@@ -31,6 +33,11 @@ class ServiceHost extends SimulatedHost {
       IngressService.start(context);
     } else if (config.role() == NodeRole.RELAY) {
       RelayService.start(context);
+    }
+    if (config.role() != NodeRole.REPLICA) {
+      SimulatedNetwork network = createNetwork();
+      network.addAgent(
+          ControlService.createSubscriber(context, network, context.subscribedRegistry));
     }
   }
 

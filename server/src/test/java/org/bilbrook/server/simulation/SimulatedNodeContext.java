@@ -19,11 +19,15 @@ import org.bilbrook.server.node.NodeMetrics;
 import org.bilbrook.server.node.TimeService;
 import org.bilbrook.server.node.admin.AdminCommand;
 import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.RegistryHolder;
+import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
@@ -33,12 +37,15 @@ import org.bilbrook.transport.TlsMaterial;
 
 /** One process of a {@link ServiceHost}, in which the production wiring classes start a node. */
 final class SimulatedNodeContext implements NodeContext {
+  final RegistryHolder subscribedRegistry = new RegistryHolder();
+
   private final ServiceHost host;
   private final NodeMetrics metrics = new NodeMetrics();
   private final Map<String, SimulatedNetwork> networkByThreadName = new HashMap<>();
   private final Map<String, BooleanSupplier> readinessChecks = new LinkedHashMap<>();
   private final Map<String, Supplier<?>> statusSections = new LinkedHashMap<>();
   private final List<Executor> pollingLoops = new ArrayList<>();
+  private final WitnessStore witnessStore = new WitnessStore();
   private final PeerTable peerTable = new PeerTable();
   private final MarketClock marketClock;
   private Runnable drainStart = () -> {};
@@ -104,9 +111,23 @@ final class SimulatedNodeContext implements NodeContext {
     return marketClock;
   }
 
+  /** The simulation's firms are not in the log, so only the subscription's state applies. */
   @Override
   public Supplier<FirmRegistry> getFirmRegistry() {
-    return () -> host.cluster.registry;
+    return () -> {
+      FirmRegistry subscribed = subscribedRegistry.get();
+      if (subscribed.hasLostCommit()) {
+        return TestRegistries.withFirms(subscribed, host.cluster.registry.getFirms());
+      }
+      return subscribed.isLoaded() || getNode().role() == NodeRole.REPLICA
+          ? host.cluster.registry
+          : subscribed;
+    };
+  }
+
+  @Override
+  public WitnessStore getWitnessStore() {
+    return witnessStore;
   }
 
   @Override

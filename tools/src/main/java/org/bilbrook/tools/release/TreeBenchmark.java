@@ -183,7 +183,8 @@ public final class TreeBenchmark {
 
   private QueuedBatchDistributor startReplica(NodeConfig replica) {
     TreeNode node = createNode(replica);
-    var distributor = new QueuedBatchDistributor(node, () -> 1, _ -> {});
+    var distributor = new QueuedBatchDistributor(node, _ -> {});
+    distributor.setEpoch(1);
     distributor.doWork();
     threads.startThread(node.network(), IdlePolicy.LOW_LATENCY, distributor.createReleaseAgent());
     TreeNode fetchNode = createNode(replica);

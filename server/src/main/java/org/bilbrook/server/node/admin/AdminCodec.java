@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.admin;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -10,10 +11,14 @@ import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.admin.CommandReplyEncoder;
 import org.bilbrook.protocol.sbe.admin.CommandRequestEncoder;
 import org.bilbrook.protocol.sbe.admin.HeartbeatEncoder;
+import org.bilbrook.protocol.sbe.admin.LineageReportEncoder;
+import org.bilbrook.protocol.sbe.admin.LineageUpdateEncoder;
 import org.bilbrook.protocol.sbe.admin.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.admin.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.admin.RegistrySubscriptionEncoder;
 import org.bilbrook.protocol.sbe.admin.RegistryUpdateEncoder;
+import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.LineageCodec;
 import org.bilbrook.transport.Connection;
 
 /** Encodes and decodes the messages of {@code admin.xml}. One instance for each thread. */
@@ -87,6 +92,19 @@ final class AdminCodec {
         .isConfirmed((short) (history.isConfirmed() ? 1 : 0));
     encoder.putContent(document.content(), 0, document.content().length);
     return connection.send(output, 0, encoder.limit());
+  }
+
+  boolean sendLineageReport(Connection connection, List<Lineage> lineages) {
+    byte[] bytes = LineageCodec.encodeLineages(lineages);
+    var encoder = new LineageReportEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
+    return connection.send(output, 0, encoder.putLineages(bytes, 0, bytes.length).limit());
+  }
+
+  boolean sendLineageUpdate(Connection connection, long epoch, Lineage lineage) {
+    byte[] bytes = LineageCodec.encodeLineage(lineage);
+    var encoder = new LineageUpdateEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
+    return connection.send(
+        output, 0, encoder.epoch(epoch).putLineage(bytes, 0, bytes.length).limit());
   }
 
   boolean sendHeartbeat(Connection connection, long epoch, boolean hasLostCommit) {

@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.Objects;
 import javax.security.auth.x500.X500Principal;
 import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -75,7 +76,10 @@ public final class CertificateAuthority {
     }
   }
 
-  /** Writes a new key and certificate, whose common name and DNS name are {@code name}. */
+  /**
+   * Writes a new key and certificate, whose common name and DNS name are {@code name}. An ingress's
+   * key file also gets the cluster's receipt key.
+   */
   public void issueCertificate(String name) throws IOException {
     issueCertificate(name, CERTIFICATE_VALIDITY);
   }
@@ -104,6 +108,29 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot issue a certificate for " + name + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Renews the certificate of each ingress whose key file precedes commit receipts. */
+  public void addMissingReceiptKeys() throws IOException {
+    for (String name : store.getIngressNames()) {
+      if (store.loadReceiptKey(name) == null) {
+        issueCertificate(name);
+      }
+    }
+  }
+
+  /** Returns the cluster's receipt key as PEM text. */
+  private String loadOrCreateReceiptKey() throws IOException {
+    Path file = store.getKeyFile(CertificateStore.RECEIPT_KEY_NAME);
+    if (!Files.exists(file)) {
+      byte[] secret = new byte[ReceiptKey.LENGTH];
+      random.nextBytes(secret);
+      SecretFiles.writeSecret(file, encodePem(CertificateStore.RECEIPT_KEY_PEM_TYPE, secret));
+    }
+    if (store.loadReceiptKey(CertificateStore.RECEIPT_KEY_NAME) == null) {
+      throw new IOException(file + " has no receipt key; delete it to create another");
+    }
+    return Files.readString(file);
   }
 
   private KeyPair generateKeys() throws GeneralSecurityException {
@@ -148,8 +175,9 @@ public final class CertificateAuthority {
         builder
             .build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey))
             .getEncoded();
+    String receiptKeyPem = store.getIngressNames().contains(name) ? loadOrCreateReceiptKey() : "";
     SecretFiles.writeSecret(
-        store.getKeyFile(name), encodePem("PRIVATE KEY", subjectKey.getEncoded()));
+        store.getKeyFile(name), encodePem("PRIVATE KEY", subjectKey.getEncoded()) + receiptKeyPem);
     Path file = store.getCertificateFile(name).toAbsolutePath();
     Files.writeString(file, encodePem("CERTIFICATE", certificate), CREATE, TRUNCATE_EXISTING, SYNC);
     FileDisk.syncDirectory(Objects.requireNonNull(file.getParent()));

@@ -11,7 +11,13 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bilbrook.transport.TlsMaterial;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+import org.jspecify.annotations.Nullable;
 
 /** The directory {@code certificates} beside the cluster file: NAME.pem and NAME.key for each. */
 public final class CertificateStore {
@@ -21,10 +27,17 @@ public final class CertificateStore {
   /** Name of the cluster CA's files. */
   public static final String CA_NAME = "ca";
 
+  /** Name of the key of commit receipts, which each ingress's key file repeats. */
+  public static final String RECEIPT_KEY_NAME = "ca.receipt";
+
+  static final String RECEIPT_KEY_PEM_TYPE = "BILBROOK RECEIPT KEY";
+
   private final Path directory;
+  private final List<String> ingressNames;
 
   public CertificateStore(ClusterConfig cluster) {
     this.directory = cluster.getDirectory().resolve("certificates");
+    ingressNames = cluster.getNodes(NodeRole.INGRESS).stream().map(NodeConfig::name).toList();
   }
 
   public Path getCertificateFile(String name) {
@@ -61,6 +74,27 @@ public final class CertificateStore {
         List.of(
             loadCertificate(name).getNotAfter().toInstant(),
             loadCertificate(CA_NAME).getNotAfter().toInstant()));
+  }
+
+  /** Returns the receipt key in the key file of {@code name}, or null if that has none. */
+  public byte @Nullable [] loadReceiptKey(String name) throws IOException {
+    Path file = getKeyFile(name);
+    try (var reader = new PemReader(Files.newBufferedReader(file))) {
+      PemObject pem;
+      do {
+        pem = reader.readPemObject();
+      } while (pem != null && !pem.getType().equals(RECEIPT_KEY_PEM_TYPE));
+      if (pem != null && pem.getContent().length != ReceiptKey.LENGTH) {
+        throw new IOException(
+            "the receipt key in %s has %d bytes, expected %d"
+                .formatted(file, pem.getContent().length, ReceiptKey.LENGTH));
+      }
+      return pem == null ? null : pem.getContent();
+    }
+  }
+
+  List<String> getIngressNames() {
+    return ingressNames;
   }
 
   public X509Certificate loadCertificate(String name) throws IOException {

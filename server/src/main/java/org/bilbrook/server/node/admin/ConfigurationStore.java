@@ -1,6 +1,9 @@
 package org.bilbrook.server.node.admin;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.bilbrook.server.node.witness.Lineage;
+import org.jspecify.annotations.Nullable;
 
 /** An opaque, versioned document in the replicated log. All methods are thread-safe. */
 public interface ConfigurationStore {
@@ -28,6 +31,9 @@ public interface ConfigurationStore {
     public static final History UNKNOWN = new History(0, true);
   }
 
+  /** The last commit of a leader, whose {@link History} has {@code epoch}. */
+  record LeaderCommit(long epoch, Lineage lineage) {}
+
   /** Returns the history of {@link #getDocument}. Cheap enough to poll. */
   History getHistory();
 
@@ -36,6 +42,19 @@ public interface ConfigurationStore {
    */
   default boolean hasLostCommit() {
     return false;
+  }
+
+  /**
+   * Checks the commits that the node {@code witnessName} has seen, and stops a log that has lost
+   * one from leading. Returns whether this replica has applied all that belong to its epoch.
+   */
+  default boolean verifyLineages(String witnessName, List<Lineage> lineages) {
+    return true;
+  }
+
+  /** Returns null unless this replica leads and has committed an entry of its own. */
+  default @Nullable LeaderCommit getLeaderCommit() {
+    return null;
   }
 
   /** Returns the latest version that this replica has applied. Cheap enough to poll. */

@@ -1,12 +1,15 @@
 package org.bilbrook.server.node.admin;
 
+import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.protocol.sbe.admin.LineageReportDecoder;
 import org.bilbrook.protocol.sbe.admin.RegistrySubscriptionDecoder;
+import org.bilbrook.server.node.witness.LineageCodec;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 
@@ -14,7 +17,8 @@ import org.bilbrook.transport.ConnectionHandler;
  * Pushes the registry from a replica to its subscribers.
  *
  * <p>Only the leader pushes. A follower may lag or run on a restored disk, and would give a node
- * that has just started a registry in which a revoked token is still valid.
+ * that has just started a registry in which a revoked token is still valid. So would a rolled-back
+ * leader, so a subscriber gets nothing until the log has every commit that it has seen.
  */
 public final class RegistryPublisher implements Agent, ConnectionHandler {
   static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -25,6 +29,7 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
   private final AdminCodec codec = new AdminCodec();
   private final Set<Connection> subscribers = new LinkedHashSet<>();
   private final Set<Connection> outdatedSubscribers = new LinkedHashSet<>();
+  private final LineagePublisher lineages;
   private long lastHeartbeatTimeNs;
 
   /** Creates a publisher that also keeps this replica's own {@code holder} current. */
@@ -33,6 +38,7 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
     this.holder = holder;
     this.clock = clock;
     this.lastHeartbeatTimeNs = clock.nanoTime();
+    lineages = new LineagePublisher(store, codec, lastHeartbeatTimeNs);
   }
 
   @Override
@@ -48,12 +54,14 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
     boolean hasSent =
         isLeader
             && outdatedSubscribers.removeIf(
-                connection -> codec.sendUpdate(connection, document, history));
+                connection ->
+                    lineages.isVerified(connection)
+                        && codec.sendUpdate(connection, document, history));
     long nowNs = clock.nanoTime();
+    lineages.updateSubscribers(subscribers, nowNs);
     if (nowNs - lastHeartbeatTimeNs >= HEARTBEAT_INTERVAL_NS) {
       lastHeartbeatTimeNs = nowNs;
-      subscribers.forEach(
-          connection -> codec.sendHeartbeat(connection, history.epoch(), store.hasLostCommit()));
+      subscribers.forEach(this::sendHeartbeat);
     }
     return hasSent ? 1 : 0;
   }
@@ -61,9 +69,16 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
   @Override
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    codec.readHeader(buffer, offset, length);
+    if (codec.readHeader(buffer, offset, length) == LineageReportDecoder.TEMPLATE_ID) {
+      byte[] report =
+          AdminCodec.readBytes(codec.readBody(new LineageReportDecoder())::wrapLineages);
+      lineages.onReport(connection, LineageCodec.decodeLineages(ByteBuffer.wrap(report)));
+      return;
+    }
     codec.readBody(new RegistrySubscriptionDecoder());
-    subscribers.add(connection);
+    if (subscribers.add(connection)) {
+      sendHeartbeat(connection);
+    }
     outdatedSubscribers.add(connection);
   }
 
@@ -71,10 +86,15 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
   public void onClosed(Connection connection, String reason) {
     subscribers.remove(connection);
     outdatedSubscribers.remove(connection);
+    lineages.onClosed(connection);
   }
 
   @Override
   public String roleName() {
     return "registry-publisher";
+  }
+
+  private void sendHeartbeat(Connection connection) {
+    codec.sendHeartbeat(connection, store.getHistory().epoch(), store.hasLostCommit());
   }
 }

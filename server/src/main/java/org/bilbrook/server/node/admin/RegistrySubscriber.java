@@ -5,14 +5,19 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.sbe.admin.HeartbeatDecoder;
+import org.bilbrook.protocol.sbe.admin.LineageUpdateDecoder;
 import org.bilbrook.protocol.sbe.admin.RegistryUpdateDecoder;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.LineageCodec;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
@@ -21,7 +26,10 @@ import org.bilbrook.transport.Security;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the registry of an ingress or a relay current, through a link to every replica. */
+/**
+ * Keeps the registry and the {@link WitnessStore} of an ingress or a relay current, through a link
+ * to every replica.
+ */
 public final class RegistrySubscriber implements Agent, ConnectionHandler {
   /** The status section that holds {@link #getUnreachableReplicas}. */
   public static final String STATUS_SECTION = "unreachable_replicas";
@@ -35,15 +43,18 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   private static final long IDLE_TIMEOUT_NS = 4 * RegistryPublisher.HEARTBEAT_INTERVAL_NS;
 
   private final RegistryHolder holder;
+  private final WitnessStore witness;
   private final LongSupplier utcClockMs;
   private final AdminCodec codec = new AdminCodec();
   private final Map<String, ReconnectingLink> links = new LinkedHashMap<>();
-  private final Map<Connection, Long> epochsByConnection = new HashMap<>();
+  private final Map<Connection, Long> epochsByConnection = new LinkedHashMap<>();
   private final Map<String, String> unreachableReplicas = new ConcurrentSkipListMap<>();
 
   /** The epoch of each replica whose last heartbeat reported a lost commit. */
   private final Map<Connection, Long> lossEpochsByConnection = new HashMap<>();
 
+  private final Map<Connection, Lineage> lineagesByConnection = new LinkedHashMap<>();
+  private int reportedAdditionCount;
   private boolean hasTime;
 
   /** Loads no registry while {@code utcClockMs} returns 0, since its tokens may have expired. */
@@ -52,7 +63,9 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
       List<NodeConfig> replicas,
       Function<NodeConfig, Security> securityFactory,
       RegistryHolder holder,
+      WitnessStore witness,
       LongSupplier utcClockMs) {
+    this.witness = witness;
     this.utcClockMs = utcClockMs;
     this.holder = holder;
     for (NodeConfig replica : replicas) {
@@ -80,6 +93,14 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
       hasTime = true;
       List.copyOf(epochsByConnection.keySet()).forEach(codec::sendSubscription);
     }
+    int additionCount = witness.getAdditionCount();
+    if (additionCount != reportedAdditionCount) {
+      reportedAdditionCount = additionCount;
+      links.values().stream()
+          .map(ReconnectingLink::getConnection)
+          .filter(Objects::nonNull)
+          .forEach(this::sendReport);
+    }
     int workCount = 0;
     for (Map.Entry<String, ReconnectingLink> entry : links.entrySet()) {
       ReconnectingLink link = entry.getValue();
@@ -105,32 +126,54 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   @Override
   public void onConnected(Connection connection) {
     connection.setMaxMessageLength(AdminCodec.MAX_MESSAGE_LENGTH);
+    sendReport(connection);
     codec.sendSubscription(connection);
   }
 
   @Override
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    if (codec.readHeader(buffer, offset, length) == HeartbeatDecoder.TEMPLATE_ID) {
-      HeartbeatDecoder heartbeat = codec.readBody(new HeartbeatDecoder());
-      long epoch = heartbeat.epoch();
-      epochsByConnection.put(connection, epoch);
-      lossEpochsByConnection.remove(connection);
-      if (heartbeat.hasLostCommit() != 0) {
-        lossEpochsByConnection.put(connection, epoch);
-      }
-      if (isLossReported()) {
-        holder.setLostCommit(true);
-      }
-      if (hasTime && (isEpochPreferred(epoch) || holder.get().hasLostCommit())) {
-        // The leader's last update may have arrived before its followers reported the epoch. And
-        // only a leader's update clears a reported loss, which a restarted replica has forgotten.
-        codec.sendSubscription(connection);
-      }
-      return;
+    switch (codec.readHeader(buffer, offset, length)) {
+      case HeartbeatDecoder.TEMPLATE_ID ->
+          onHeartbeat(connection, codec.readBody(new HeartbeatDecoder()));
+      case LineageUpdateDecoder.TEMPLATE_ID ->
+          onLineageUpdate(connection, codec.readBody(new LineageUpdateDecoder()));
+      default -> onRegistryUpdate(connection, codec.readBody(new RegistryUpdateDecoder()));
     }
-    RegistryUpdateDecoder update = codec.readBody(new RegistryUpdateDecoder());
-    epochsByConnection.put(connection, update.epoch());
+    lineagesByConnection.forEach(this::recordLineage);
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    epochsByConnection.remove(connection);
+    lineagesByConnection.remove(connection);
+    lossEpochsByConnection.remove(connection);
+  }
+
+  @Override
+  public String roleName() {
+    return "registry-subscriber";
+  }
+
+  private void onHeartbeat(Connection connection, HeartbeatDecoder heartbeat) {
+    long epoch = heartbeat.epoch();
+    recordEpoch(connection, epoch);
+    lossEpochsByConnection.remove(connection);
+    if (heartbeat.hasLostCommit() != 0) {
+      lossEpochsByConnection.put(connection, epoch);
+    }
+    if (isLossReported()) {
+      holder.setLostCommit(true);
+    }
+    if (hasTime && (isEpochPreferred(epoch) || holder.get().hasLostCommit())) {
+      // The leader's last update may have arrived before its followers reported the epoch. And
+      // only a leader's update clears a reported loss, which a restarted replica has forgotten.
+      codec.sendSubscription(connection);
+    }
+  }
+
+  private void onRegistryUpdate(Connection connection, RegistryUpdateDecoder update) {
+    recordEpoch(connection, update.epoch());
     if (hasTime && (update.epoch() == holder.getEpoch() || isEpochPreferred(update.epoch()))) {
       holder.updateRegistry(
           new ConfigurationStore.Document(
@@ -140,15 +183,42 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     }
   }
 
-  @Override
-  public void onClosed(Connection connection, String reason) {
-    epochsByConnection.remove(connection);
-    lossEpochsByConnection.remove(connection);
+  private void onLineageUpdate(Connection connection, LineageUpdateDecoder update) {
+    recordEpoch(connection, update.epoch());
+    lineagesByConnection.merge(
+        connection,
+        LineageCodec.decodeLineage(AdminCodec.readBytes(update::wrapLineage)),
+        (previous, next) ->
+            next.hasSameLeadership(previous)
+                ? new Lineage(previous.earlierSpans(), next.lastSpan())
+                : next);
   }
 
-  @Override
-  public String roleName() {
-    return "registry-subscriber";
+  private void recordEpoch(Connection connection, long epoch) {
+    if (!Objects.equals(epochsByConnection.put(connection, epoch), epoch)) {
+      lineagesByConnection.remove(connection);
+    }
+  }
+
+  /** Storing a new epoch ends the stored ones, so it takes a majority of the replicas. */
+  private void recordLineage(Connection connection, Lineage lineage) {
+    long epoch = holder.getEpoch();
+    if (Objects.equals(epochsByConnection.get(connection), epoch)
+        && (hasMajority(epoch) || witness.hasEpoch(lineage.getEpoch()))) {
+      witness.recordCommit(lineage);
+    }
+  }
+
+  private void sendReport(Connection connection) {
+    List<Lineage> lineages = witness.getLineages();
+    if (!lineages.isEmpty() && !codec.sendLineageReport(connection, lineages)) {
+      connection.close("the replica does not read lineage reports");
+    }
+  }
+
+  private boolean hasMajority(long epoch) {
+    return epoch != ConfigurationStore.History.UNKNOWN.epoch()
+        && 2 * Collections.frequency(epochsByConnection.values(), epoch) > links.size();
   }
 
   private boolean isLossReported() {
@@ -164,7 +234,6 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     long unknownEpoch = ConfigurationStore.History.UNKNOWN.epoch();
     return epoch != unknownEpoch
         && epoch != holder.getEpoch()
-        && (holder.getEpoch() == unknownEpoch
-            || 2 * Collections.frequency(epochsByConnection.values(), epoch) > links.size());
+        && (holder.getEpoch() == unknownEpoch || hasMajority(epoch));
   }
 }

@@ -20,6 +20,9 @@ public interface BatchDistributor extends Agent {
    */
   default void setCommittedHash(long batchNumber, long hash) {}
 
+  /** Sets the epoch that relays and firms see. It precedes {@link #onLeadershipGained}. */
+  default void setEpoch(long epoch) {}
+
   /** Ends the leadership and discards the keys of batches that have not committed. */
   void onLeadershipLost();
 

@@ -193,8 +193,8 @@ public final class LogOperations {
         "Recovery keeps the log of %s, to position %d.\n".formatted(best.getKey(), endPosition));
     text.append(
         observedPosition > endPosition
-            ? "ACKNOWLEDGED ORDERS WILL BE LOST: an ingress or a stored record has seen a commit"
-                + " that this log lacks.\n"
+            ? "ACKNOWLEDGED ORDERS WILL BE LOST: a node, a gateway or a stored record has seen a"
+                + " commit that this log lacks.\n"
             : "Any later entry that was only on a lost or unreachable disk will be lost, with its"
                 + " acknowledged orders.\n");
     return text.append("The sequence numbers of lost orders will be assigned again.").toString();
@@ -214,10 +214,6 @@ public final class LogOperations {
             Long.toString(kept.getValue().lastTerm()),
             KEPT_POSITION_ARGUMENT,
             Long.toString(kept.getValue().lastIndex()));
-    ReportedCommitCommands.copyCommits(
-        client,
-        replicas.stream().filter(node -> runningNames.contains(node.name())).toList(),
-        CALL_TIMEOUT);
     NodeConfig holder = client.getCluster().getNode(kept.getKey());
     startRecoveryOnHolder(holder, arguments);
     var replies = startRecoveryOnOthers(holder, arguments);

@@ -2,7 +2,6 @@ package org.bilbrook.server.replica.release;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
@@ -57,7 +56,6 @@ public final class QueuedBatchDistributor implements BatchDistributor {
       new OneToOneConcurrentArrayQueue<>(MAX_SPARE_EVENT_COUNT);
   private final AtomicLong queuedBatchBytes = new AtomicLong();
 
-  private final LongSupplier logEpoch;
   private final LongConsumer onCommitObserved;
   private ReleaseCoordinator.@Nullable ObservedCommit reportedCommit;
   private long committedBatchNumber;
@@ -67,13 +65,11 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   /**
    * Listens for root relays on the network of {@code node}, which is the release thread's.
    *
-   * @param logEpoch called on the sequencer's thread
-   * @param onCommitObserved gets, on that thread, the log index that a relay has seen committed
+   * @param onCommitObserved gets, on the sequencer's thread, the log index that a relay has seen
+   *     committed
    */
-  public QueuedBatchDistributor(
-      TreeNode node, LongSupplier logEpoch, LongConsumer onCommitObserved) {
+  public QueuedBatchDistributor(TreeNode node, LongConsumer onCommitObserved) {
     this.node = node;
-    this.logEpoch = logEpoch;
     this.onCommitObserved = onCommitObserved;
     coordinator = new ReleaseCoordinator(node, () -> epoch);
   }
@@ -125,10 +121,14 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   @Override
   public void onLeadershipGained(long term, long lastCommittedBatchNumber) {
     Event event = claimEvent(EventType.LEADERSHIP_GAINED, lastCommittedBatchNumber);
-    epoch = logEpoch.getAsLong();
     event.epoch = epoch;
     event.term = term;
     publishEvent(event);
+  }
+
+  @Override
+  public void setEpoch(long epoch) {
+    this.epoch = epoch;
   }
 
   @Override
@@ -177,15 +177,11 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     return coordinator.getStatus().minBatchIntervalNs();
   }
 
-  /** Exchanges the epoch and the relays' observed commit with the log. */
+  /** Passes the relays' observed commit to the log. */
   @Override
   public int doWork() {
-    long currentEpoch = logEpoch.getAsLong();
-    if (epoch != currentEpoch) {
-      epoch = currentEpoch;
-    }
     ReleaseCoordinator.ObservedCommit commit = coordinator.getObservedCommit();
-    if (commit.epoch() == currentEpoch && commit.index() > 0 && !commit.equals(reportedCommit)) {
+    if (commit.epoch() == epoch && commit.index() > 0 && !commit.equals(reportedCommit)) {
       reportedCommit = commit;
       onCommitObserved.accept(commit.index());
     }

@@ -21,8 +21,7 @@ public final class ReleaseService {
   public static BatchDistributor start(
       NodeContext context, ReplicatedLog log, OutcomeQueryChannel outcomeQueries) {
     TreeNode releaseNode = TreeNode.create(context);
-    var distributor =
-        new QueuedBatchDistributor(releaseNode, log::getEpoch, log::reportObservedCommit);
+    var distributor = new QueuedBatchDistributor(releaseNode, log::reportObservedCommit);
     var archive = new BatchArchive(log.openReader());
     context.closeOnShutdown(archive);
     TreeNode fetchNode = TreeNode.create(context);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.Connection;
@@ -48,7 +49,8 @@ class LostCommitRegistryTest {
     }
     SimulatedNetwork network = simulation.createNetwork("relay-1");
     network.addAgent(
-        new RegistrySubscriber(network, replicas, _ -> Security.PLAIN, holder, () -> 1));
+        new RegistrySubscriber(
+            network, replicas, _ -> Security.PLAIN, holder, new WitnessStore(), () -> 1));
     simulation.runFor(200_000_000);
     sendUpdate(1, 1);
     sendHeartbeat(0, 1, true);

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.Security;
@@ -30,7 +31,8 @@ class StaleRegistryTest {
     var holder = new RegistryHolder();
     SimulatedNetwork network = simulation.createNetwork("relay-1");
     network.addAgent(
-        new RegistrySubscriber(network, replicas, _ -> Security.PLAIN, holder, () -> 1));
+        new RegistrySubscriber(
+            network, replicas, _ -> Security.PLAIN, holder, new WitnessStore(), () -> 1));
     simulation.runFor(200_000_000);
 
     for (NodeConfig replica : replicas.subList(0, 2)) {

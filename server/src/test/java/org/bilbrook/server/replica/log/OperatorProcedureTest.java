@@ -10,9 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import org.bilbrook.log.LogStatus;
-import org.bilbrook.log.storage.CommitCheckpoint;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,31 +103,6 @@ class OperatorProcedureTest {
     operations.describeRecovery();
 
     assertEquals("replica-1", operations.forceRecovery());
-  }
-
-  @Test
-  void recoveryCopiesReportedCommitsToRestartedReplica() throws IOException {
-    var commit = new CommitCheckpoint(1, Long.MAX_VALUE, 1_800_000_000_000_000_001L);
-    var copiedCommits = new AtomicReference<List<CommitCheckpoint>>();
-    var commitsAtRecovery = new AtomicReference<List<CommitCheckpoint>>();
-    ReportedCommitCommands.addCommands(
-        replicas.getDispatcher("replica-1")::addCommand, List::of, copiedCommits::set);
-    ReportedCommitCommands.addCommands(
-        replicas.getDispatcher("replica-2")::addCommand, () -> List.of(commit), _ -> {});
-    replicas.addCommand(LogNodeService.STATUS_COMMAND, (name, _) -> createStatus(name, null));
-    replicas.addCommand(
-        LogNodeService.RECOVER_COMMAND,
-        (name, _) -> {
-          if (name.equals("replica-1")) {
-            commitsAtRecovery.set(copiedCommits.get());
-          }
-          return true;
-        });
-    operations.describeRecovery();
-
-    operations.forceRecovery();
-
-    assertEquals(List.of(commit), commitsAtRecovery.get());
   }
 
   @Test

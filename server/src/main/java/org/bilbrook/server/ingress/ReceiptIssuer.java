@@ -1,0 +1,55 @@
+package org.bilbrook.server.ingress;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.gateway.ReceiptEncoder;
+import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.ReceiptKey;
+import org.bilbrook.server.node.witness.WitnessStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues the commit receipts of an ingress, and checks those in logons. The control thread encodes
+ * one message for all gateways, so a worker only copies it. Thread-safe.
+ */
+public final class ReceiptIssuer {
+  private final WitnessStore store;
+  private final @Nullable ReceiptKey key;
+  private volatile @Nullable DirectBuffer message;
+
+  /** Without a {@code key}, issues no receipt and ignores all. */
+  ReceiptIssuer(WitnessStore store, @Nullable ReceiptKey key) {
+    this.store = store;
+    this.key = key;
+    if (key != null) {
+      store.setCommitListener(lineage -> message = encodeMessage(key.createReceipt(lineage)));
+    }
+  }
+
+  /** Returns the latest {@code Receipt} message, which is a new instance for each receipt. */
+  @Nullable DirectBuffer getMessage() {
+    return message;
+  }
+
+  /**
+   * Passes the receipt of {@code logon} on as evidence, and returns false if it contradicts the
+   * log.
+   *
+   * @throws FormatException if the receipt is not authentic
+   */
+  boolean checkReceipt(Logon logon) {
+    Lineage lineage = key == null ? null : key.openReceipt(logon.receipt());
+    return lineage == null || store.recordReceipt(logon.gatewayId(), lineage);
+  }
+
+  private static DirectBuffer encodeMessage(String receipt) {
+    int length =
+        GatewayMessages.HEADER_LENGTH + ReceiptEncoder.receiptHeaderLength() + receipt.length();
+    var buffer = new UnsafeBuffer(new byte[length]);
+    new ReceiptEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder()).receipt(receipt);
+    return buffer;
+  }
+}

@@ -1,0 +1,65 @@
+package org.bilbrook.server.node.witness;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.server.node.witness.Lineage.Span;
+
+/**
+ * Encodes lineages for messages, snapshots, files and receipts, each of which has the version. A
+ * lineage is its span count and the four fields of each span, all as i64.
+ */
+public final class LineageCodec {
+  private static final int SPAN_LENGTH = 4 * Long.BYTES;
+
+  private LineageCodec() {}
+
+  public static byte[] encodeLineage(Lineage lineage) {
+    return encodeLineages(List.of(lineage));
+  }
+
+  public static byte[] encodeLineages(List<Lineage> lineages) {
+    List<List<Span>> spanLists = lineages.stream().map(Lineage::listSpans).toList();
+    int length = spanLists.stream().mapToInt(it -> Long.BYTES + it.size() * SPAN_LENGTH).sum();
+    byte[] bytes = new byte[length];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+    for (List<Span> spans : spanLists) {
+      buffer.putLong(spans.size());
+      for (Span span : spans) {
+        buffer.putLong(span.epoch()).putLong(span.leadershipId());
+        buffer.putLong(span.lastIndex()).putLong(span.nextSequence());
+      }
+    }
+    return bytes;
+  }
+
+  /** Decodes one lineage, or throws {@link FormatException}. */
+  public static Lineage decodeLineage(byte[] bytes) {
+    return readLineage(ByteBuffer.wrap(bytes));
+  }
+
+  /** Decodes the remaining bytes of {@code buffer}, or throws {@link FormatException}. */
+  public static List<Lineage> decodeLineages(ByteBuffer buffer) {
+    List<Lineage> lineages = new ArrayList<>();
+    while (buffer.hasRemaining()) {
+      lineages.add(readLineage(buffer));
+    }
+    return lineages;
+  }
+
+  static Lineage readLineage(ByteBuffer buffer) {
+    long spanCount = buffer.order(LITTLE_ENDIAN).remaining() < Long.BYTES ? 0 : buffer.getLong();
+    if (spanCount < 1 || spanCount > buffer.remaining() / SPAN_LENGTH) {
+      throw new FormatException(
+          "a lineage has span count " + spanCount + " and " + buffer.remaining() + " bytes");
+    }
+    List<Span> spans = new ArrayList<>();
+    while (spans.size() < spanCount) {
+      spans.add(new Span(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong()));
+    }
+    return Lineage.fromSpans(spans);
+  }
+}

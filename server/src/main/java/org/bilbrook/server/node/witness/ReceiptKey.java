@@ -1,0 +1,92 @@
+package org.bilbrook.server.node.witness;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.HexFormat;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
+import org.bilbrook.protocol.FormatException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates and authenticates commit receipts: {@code VERSION.KEY_ID.CONTENT}, where the content is a
+ * site's identifier and a lineage's summary under AES key wrap (RFC 3394). It is encrypted because
+ * its last span can describe a batch that is not released yet. Thread-safe.
+ */
+public final class ReceiptKey {
+  public static final int LENGTH = 32;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int KEY_ID_LENGTH = 4;
+  private static final String TRANSFORMATION = "AES/KW/NoPadding";
+
+  private final SecretKeySpec key;
+  private final String prefix;
+  private final long siteId;
+  private final Cipher encryptor;
+  private final Cipher decryptor;
+
+  /**
+   * Creates the key of one ingress.
+   *
+   * @param siteId differs between a cluster and a copy of it on other hosts or ports
+   */
+  public ReceiptKey(byte[] secret, long siteId) {
+    this.siteId = siteId;
+    key = new SecretKeySpec(secret, "AES");
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(secret);
+      prefix = FORMAT_VERSION + "." + HexFormat.of().formatHex(digest, 0, KEY_ID_LENGTH) + ".";
+      encryptor = Cipher.getInstance(TRANSFORMATION);
+      decryptor = Cipher.getInstance(TRANSFORMATION);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK lacks SHA-256 or " + TRANSFORMATION, e);
+    }
+  }
+
+  public String createReceipt(Lineage lineage) {
+    byte[] summary = LineageCodec.encodeLineage(lineage.createSummary());
+    byte[] content =
+        ByteBuffer.allocate(Long.BYTES + summary.length).putLong(siteId).put(summary).array();
+    try {
+      return prefix
+          + Base64.getUrlEncoder()
+              .withoutPadding()
+              .encodeToString(applyCipher(encryptor, Cipher.ENCRYPT_MODE, content));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot encrypt a receipt", e);
+    }
+  }
+
+  /**
+   * Returns the lineage in {@code receipt}, or null if that is of another key or format version.
+   *
+   * @throws FormatException if {@code receipt} names this key but is not authentic
+   */
+  public @Nullable Lineage openReceipt(String receipt) {
+    if (!receipt.startsWith(prefix)) {
+      return null;
+    }
+    try {
+      byte[] content = Base64.getUrlDecoder().decode(receipt.substring(prefix.length()));
+      ByteBuffer plaintext = ByteBuffer.wrap(applyCipher(decryptor, Cipher.DECRYPT_MODE, content));
+      boolean isOwnSite = plaintext.getLong() == siteId;
+      Lineage lineage = LineageCodec.readLineage(plaintext);
+      // A backup that is restored elsewhere, as in a drill, does not end the epoch here.
+      return isOwnSite ? lineage : lineage.withoutEarlierEpochs();
+    } catch (GeneralSecurityException | IllegalArgumentException | NegativeArraySizeException e) {
+      // The JDK throws the last for content below 8 bytes.
+      throw new FormatException("the receipt is damaged or not authentic; log on without it");
+    }
+  }
+
+  private byte[] applyCipher(Cipher cipher, int mode, byte[] input)
+      throws GeneralSecurityException {
+    synchronized (cipher) {
+      cipher.init(mode, key);
+      return cipher.doFinal(input);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package org.bilbrook.server.node.witness;
+
+import static org.bilbrook.server.StoredFixture.EPOCH_0_3_0;
+import static org.bilbrook.server.StoredFixture.RELEASE_0_3_0;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.log.storage.LogFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WitnessStoreTest {
+  private static final Lineage COPIED = Lineage.EMPTY.withLeadership(1, 5).withEnd(100, 3);
+  private static final Lineage LOST = COPIED.withEnd(200, 9);
+  private static final Lineage ROLLED_BACK = COPIED.withLeadership(1, 6).withEnd(300, 20);
+  private static final Lineage RESTORED = COPIED.withLeadership(2, 7).withEnd(150, 3);
+
+  private final WitnessStore store = new WitnessStore();
+
+  @Test
+  void rolledBackLeaderDoesNotReplaceLostCommit() {
+    List.of(COPIED, LOST, COPIED, ROLLED_BACK).forEach(store::recordCommit);
+
+    assertEquals(List.of(LOST, ROLLED_BACK), store.getLineages());
+    assertEquals(2, store.getAdditionCount());
+  }
+
+  @Test
+  void keepsOrderOfEpochsWhenEarlierOneReturnsOrFileLoadsLate() {
+    store.recordCommit(ROLLED_BACK);
+    store.addEarlierLineages(List.of(COPIED, RESTORED));
+    store.recordCommit(ROLLED_BACK.withEnd(400, 30));
+
+    assertEquals(List.of(ROLLED_BACK.withEnd(400, 30), RESTORED), store.getLineages());
+  }
+
+  @Test
+  void receiptAheadOfNodeIsEvidenceOnlyOnceLeaderContradictsIt() {
+    assertTrue(store.recordReceipt(0, LOST));
+    store.recordCommit(COPIED);
+    assertTrue(store.recordReceipt(1, LOST));
+    assertEquals(List.of(COPIED), store.getLineages());
+
+    store.recordCommit(ROLLED_BACK);
+
+    assertEquals(List.of(ROLLED_BACK, LOST), store.getLineages());
+    assertFalse(store.recordReceipt(2, LOST));
+  }
+
+  /** The node first hears a leader that was paused during the forced recovery. */
+  @Test
+  void receiptOfAbandonedEpochDoesNotEndCurrentEpoch() {
+    Lineage recovered = COPIED.withLeadership(3, 8).withEnd(150, 3);
+    store.addEarlierLineages(List.of(COPIED, recovered));
+    store.recordCommit(COPIED);
+
+    store.recordReceipt(0, RESTORED);
+
+    assertEquals(recovered, store.getLineages().getLast());
+  }
+
+  @Test
+  void noReceiptOfIntactHistoryContradictsItHoweverOld() {
+    List<Lineage> receipts = new ArrayList<>();
+    Lineage lineage = COPIED;
+    for (int count = 1; count <= Lineage.MAX_SPAN_COUNT + 100; count++) {
+      lineage = lineage.withLeadership(1, 100 + count).withEnd(100 + 10L * count, 3 + count);
+      receipts.add(lineage.createSummary());
+    }
+    store.recordCommit(lineage);
+
+    receipts.forEach(receipt -> assertTrue(store.recordReceipt(0, receipt)));
+
+    assertEquals(List.of(lineage), store.getLineages());
+  }
+
+  @Test
+  void convertsCommitFileOfRelease030(@TempDir Path directory) throws IOException {
+    Path file = Files.copy(RELEASE_0_3_0.resolve("ingress/commit"), directory.resolve("commit"));
+
+    new WitnessFile(new WitnessStore(), () -> new FileDisk(directory)).syncDisk();
+    new WitnessFile(store, () -> new FileDisk(directory)).syncDisk();
+
+    assertFalse(Files.exists(file));
+    assertEquals(2, store.getLineages().size());
+    assertEquals(EPOCH_0_3_0, store.getLineages().getLast().getEpoch());
+    assertTrue(store.getLineages().getLast().getLastIndex() > LogFiles.SEGMENT_LENGTH);
+  }
+
+  @Test
+  void keepsLast16Epochs() {
+    for (long epoch = 1; epoch <= 20; epoch++) {
+      store.recordCommit(COPIED.withLeadership(epoch, 100 + epoch));
+    }
+
+    assertEquals(16, store.getLineages().size());
+    assertEquals(5, store.getLineages().getFirst().getEpoch());
+  }
+}
