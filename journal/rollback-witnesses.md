@@ -17,7 +17,7 @@ sequence number. Two logs that share an identifier are equal up to the earlier o
 | Question | Answer |
 |---|---|
 | Does the log have this commit? | It has that leadership, to at least that index |
-| Is the commit lost, or is the replica behind? | Lost only if the replica has applied another commit at or beyond its index. Before that, the existing rule keeps a shorter log from leading |
+| Is the commit lost, or is the replica behind? | Lost only if the replica has delivered its log beyond that index. Before that, the existing rule keeps a shorter log from leading |
 | May a witness overwrite its evidence? | Only with a lineage that covers it |
 | What did a recovery keep? | The least common prefix with any witnessed history. The leader logs a lower value whenever a report shows one |
 
@@ -59,6 +59,9 @@ gateway carry at most 441 more bytes. A logon decrypts one receipt. Each electio
 - The identifier's draw and the extra entry shifted the random stream of the ingress tests. Five clock tests changed their result under one
   shift or the other, in `JitterPenaltyTest`, `BackdatingRecoveryTest` and `ClockHistoryFailoverTest`: they held only for their seed's exact
   workload. Their leader now draws identifiers from another stream and commits that entry before it listens, which restores the workload.
+- An idle leader did not act on a contradicting receipt: in `python/tests/test_receipt.py`, it kept leading for the test's two minutes. An index is a
+  byte position, and the lost one was above the last entry's index but below the log's end. The detector waited for the next entry, and the log was not too short
+  to lead. It now compares with the delivered position. An entry committed for each unverified report would also have worked, but only on a leader.
 
 ## Limits
 

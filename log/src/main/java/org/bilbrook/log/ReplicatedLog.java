@@ -34,6 +34,14 @@ public interface ReplicatedLog {
    */
   long getEpoch();
 
+  /**
+   * Returns a position such that every entry with a lower index has been delivered, by itself or in
+   * a snapshot. It can exceed the last entry's index, because indexes are sparse. Thread-safe.
+   */
+  default long getDeliveredPosition() {
+    return 0;
+  }
+
   /** Returns whether the history has had no restore and no forced recovery. */
   default boolean isFirstEpoch() {
     return true;

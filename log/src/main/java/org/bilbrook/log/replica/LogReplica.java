@@ -183,6 +183,11 @@ public final class LogReplica implements ReplicatedLog {
   }
 
   @Override
+  public long getDeliveredPosition() {
+    return delivery.getDeliveredPosition();
+  }
+
+  @Override
   public long getEpoch() {
     return delivery.getEpoch().id();
   }

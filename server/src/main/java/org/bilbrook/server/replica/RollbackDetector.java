@@ -35,13 +35,18 @@ final class RollbackDetector {
 
   /**
    * Returns whether the applied log covers every lineage of its epoch in {@code report}. A commit
-   * counts as lost only once another is applied at or beyond its index, so lag is never a loss.
-   * Until then it only keeps a shorter log from leading.
+   * counts as lost only once the log is delivered beyond its index, so lag is never a loss. Until
+   * then it only keeps a shorter log from leading.
    */
   boolean verifyReport(String witnessName, List<Lineage> report) {
     reportsByWitness.put(witnessName, report);
     changedWitnessNames.add(witnessName);
+    // Read before appliedLineage, which then includes every entry below this position.
+    long deliveredPosition = log.getDeliveredPosition();
     Lineage applied = appliedLineage;
+    // After a snapshot of an earlier release, the lineage is unknown until the next entry.
+    long decidedIndex =
+        applied.equals(Lineage.EMPTY) ? 0 : Math.max(applied.getLastIndex(), deliveredPosition - 1);
     long epoch = log.getEpoch();
     boolean isVerified = epoch != 0;
     for (Lineage lineage : report) {
@@ -50,7 +55,7 @@ final class RollbackDetector {
         continue;
       }
       isVerified = false;
-      if (hasEpochEnded || lineage.getLastIndex() <= applied.getLastIndex()) {
+      if (hasEpochEnded || lineage.getLastIndex() <= decidedIndex) {
         reportLoss(witnessName, epoch);
       } else {
         log.reportObservedCommit(lineage.getLastIndex());

@@ -21,6 +21,7 @@ final class InMemoryLog implements ReplicatedLog {
   int firstRetainedEntry;
   boolean hasLostCommit;
   long observedIndex;
+  long deliveredPosition;
 
   /** By term minus 1, the number of entries before it. */
   private final List<Integer> termStartCounts = new ArrayList<>();
@@ -66,6 +67,11 @@ final class InMemoryLog implements ReplicatedLog {
       listener.onLeadershipGained(term);
     }
     return eventCount;
+  }
+
+  @Override
+  public long getDeliveredPosition() {
+    return deliveredPosition;
   }
 
   @Override

@@ -41,6 +41,31 @@ class RollbackDetectorTest {
     assertEquals(expectedObservedIndex, log.observedIndex);
   }
 
+  /** The last entry starts at index 300, and the delivered records end at position 400. */
+  @ParameterizedTest
+  @CsvSource({"301, true", "399, true", "400, false"})
+  void commitBetweenLastEntryAndDeliveredPositionIsLost(long index, boolean isLost) {
+    var log = new InMemoryLog();
+    log.deliveredPosition = 400;
+    var detector = new RollbackDetector(log);
+    detector.setAppliedLineage(Lineage.EMPTY.withLeadership(1, 6).withEnd(300, 7));
+
+    assertFalse(
+        detector.verifyReport(
+            "ingress-1", List.of(new Lineage(List.of(), new Span(1, 9, index, 1)))));
+    assertEquals(isLost, log.hasLostCommit);
+  }
+
+  @Test
+  void snapshotWithoutLineageContradictsNoCommit() {
+    var log = new InMemoryLog();
+    log.deliveredPosition = 400;
+    var commit = new Lineage(List.of(), new Span(1, Lineage.UNIDENTIFIED_LEADERSHIP_ID, 300, 1));
+
+    assertFalse(new RollbackDetector(log).verifyReport("ingress-1", List.of(commit)));
+    assertFalse(log.hasLostCommit);
+  }
+
   @Test
   void snapshotKeepsEndsOfEarlierLeaderships() {
     var fixture = new SequencerFixture(1, 1);

@@ -61,6 +61,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
   }
 
   @Override
+  public long getDeliveredPosition() {
+    return log.getDeliveredPosition();
+  }
+
+  @Override
   public long getEpoch() {
     return log.getEpoch();
   }
