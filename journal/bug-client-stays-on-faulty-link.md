@@ -4,7 +4,7 @@
 
 | Fault | Effect | Expected failure in `LastingFaultsTest` |
 |---|---|---|
-| An ingress's replies are throttled below their rate: 2 or 5 kB/s in the test, where 10 kB/s suffices | Its gateways had no current outcome after 10 s | `gatewaysLeaveIngressWithThrottledReplies` |
+| An ingress's replies are throttled below their rate: 3 to 10 kB/s, and 5 in the test; at 2.5 kB/s the gateways leave | Its gateways had no current outcome after 10 s | `gatewaysLeaveIngressWithThrottledReplies` |
 | An ingress receives nothing from its gateways, but they hear it | They stall for about 5 s; in four runs with further faults, one had not recovered after 10 s | `gatewaysLeaveIngressThatReceivesNoFrames` |
 | A relay's link to its participants is throttled or delayed | Their deliveries were still late after 10 s | `participantLeavesRelayWithDelayedLink` |
 

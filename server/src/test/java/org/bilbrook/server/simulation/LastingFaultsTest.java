@@ -71,7 +71,7 @@ class LastingFaultsTest {
   @ExpectedFailure("journal/bug-client-stays-on-faulty-link.md")
   void gatewaysLeaveIngressWithThrottledReplies() {
     ScriptedRun run = startRun();
-    run.simulation.impairLinks("ingress-1", listNames(run.cluster.gateways), 0, 2000);
+    run.simulation.impairLinks("ingress-1", listNames(run.cluster.gateways), 0, 5000);
 
     assertTrue(run.awaitTrading(3000), "gateways stay on ingress-1");
   }
