@@ -9,6 +9,14 @@ public interface MarketClock {
   long getBoundNs();
 
   /**
+   * Returns {@link #getBoundNs} without the allowance for a suspected jump. That allowance can be
+   * as large as a peer's jump for a few milliseconds, so it must not enter a stored deadline.
+   */
+  default long getTrackedBoundNs() {
+    return getBoundNs();
+  }
+
+  /**
    * Returns the market time up to which another host's clock has ruled out a forward jump of this
    * one, or {@link Long#MAX_VALUE} if no other host's clock is tracked.
    */

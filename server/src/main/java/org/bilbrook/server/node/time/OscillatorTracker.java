@@ -57,6 +57,7 @@ final class OscillatorTracker {
   private double previousHalfRoundTripNs;
   private double pathHalfRoundTripNs;
   private double minHalfRoundTripNs;
+  private double noiseNs;
   private double offsetNs;
   private double driftBoundNs;
 
@@ -129,6 +130,14 @@ final class OscillatorTracker {
     return getFilterRateBound() + 2.0 * getBoundNs() / (double) (blockStartNs - localOriginNs);
   }
 
+  JumpDetector.Baseline createBaseline(long nowNs) {
+    return new JumpDetector.Baseline(
+        new TimeMapping(nowNs, toRemoteTimeNs(nowNs), getRate()),
+        Math.round(minHalfRoundTripNs),
+        Math.round(driftBoundNs + PATH_CHANGE_NOISE_RATIO * noiseNs),
+        getFilterRateBound());
+  }
+
   private double getFilterRateBound() {
     return MAX_UNTRACKED_RATE + 3 * filter.getRateDeviation();
   }
@@ -155,7 +164,7 @@ final class OscillatorTracker {
     double halfRoundTripNs = Math.max(0, outboundNs + inboundNs) / 2;
     double predictedNs = offsetNs + getRate() * elapsedNs;
     double symmetricNs = predictedNs + (outboundNs - inboundNs) / 2;
-    double noiseNs = updateNoiseNs(halfRoundTripNs);
+    noiseNs = updateNoiseNs(halfRoundTripNs);
     double pathChangeNs = Math.abs(halfRoundTripNs - pathHalfRoundTripNs);
     boolean isNewPath = blockCount == 0 || pathChangeNs > PATH_CHANGE_NOISE_RATIO * noiseNs;
     if (isNewPath) {

@@ -43,6 +43,7 @@ final class PeerLink implements ConnectionHandler {
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
   private final TimeProbeEncoder encoder = new TimeProbeEncoder();
   private final TimeProbeDecoder decoder = new TimeProbeDecoder();
+  private final JumpDetector jumpDetector = new JumpDetector();
   private final int peerIndex;
   private final String peerName;
   private final HostClock host;
@@ -140,6 +141,17 @@ final class PeerLink implements ConnectionHandler {
     return nowNs - receiveTimeNs > STALE_NS ? JumpSource.NONE : jumpSource;
   }
 
+  JumpDetector getJumpDetector() {
+    return jumpDetector;
+  }
+
+  /** Returns whether a recent probe shows a jump that may be this node's. */
+  boolean isOwnJumpPossible(long nowNs) {
+    return jumpDetector.isContradicted()
+        && jumpSource != JumpSource.PEER
+        && nowNs - receiveTimeNs <= STALE_NS;
+  }
+
   @Override
   public void onConnected(Connection newConnection) {
     if (connection != null) {
@@ -149,6 +161,7 @@ final class PeerLink implements ConnectionHandler {
     connection.setMaxMessageLength(MAX_MESSAGE_LENGTH);
     connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
     sendTimeNs = host.monotonicClock().nanoTime() - PROBE_INTERVAL_NS;
+    jumpDetector.reset();
     peerTime = null;
     hasEcho = false;
     isKernelShared = host.kernelId() != HostClock.UNKNOWN_KERNEL;
@@ -199,20 +212,28 @@ final class PeerLink implements ConnectionHandler {
     // Virtual machines restored from one snapshot share a boot id, so causality must agree too.
     isKernelShared &=
         echoReceiveTimeNs - echoSendTimeNs >= 0 && receiveTimeNs - remoteSendTimeNs >= 0;
+    boolean wasSettled = tracker != null && tracker.isSettled();
     if (tracker != null
         && tracker.addExchange(
             echoSendTimeNs, echoReceiveTimeNs, remoteSendTimeNs, receiveTimeNs)) {
       if (tracker.isSettled()) {
+        if (!wasSettled) {
+          jumpDetector.reset();
+        }
+        if (!isKernelShared) {
+          jumpDetector.updateBaseline(tracker, receiveTimeNs);
+        }
         jumpSource = JumpSource.NONE;
         verifiedTimeNs = isKernelShared ? Long.MIN_VALUE : echoSendTimeNs;
       }
     } else {
-      if (tracker != null && tracker.isSettled() && !isKernelShared) {
+      if (tracker != null && wasSettled && !isKernelShared) {
         long jumpNs = remoteSendTimeNs - tracker.toRemoteTimeNs(receiveTimeNs);
         jumpSource = findJumpSource(jumpNs, peerHostOffsetNs);
       }
       tracker = new OscillatorTracker(receiveTimeNs, remoteSendTimeNs);
     }
+    jumpDetector.addExchange(echoSendTimeNs, echoReceiveTimeNs, remoteSendTimeNs, receiveTimeNs);
     if (!tracker.isSettled() || receiveTimeNs - latestOffsets.timeNs() >= STALE_NS) {
       previousOffsets = latestOffsets;
       latestOffsets = new HostOffsets(receiveTimeNs, host.measureOffsetNs(), peerHostOffsetNs);

@@ -23,6 +23,7 @@ final class SteeredMarketClock implements MarketClock {
   private volatile boolean isSynchronized;
   private volatile boolean isDoubtful;
   private volatile long boundNs = UNSYNCHRONIZED_BOUND_NS;
+  private volatile long jumpBoundNs;
   private volatile long verifiedTimeNs = Long.MAX_VALUE;
   private volatile long utcOffsetNs;
   private volatile long utcTimeMs;
@@ -50,6 +51,11 @@ final class SteeredMarketClock implements MarketClock {
 
   @Override
   public long getBoundNs() {
+    return boundNs + jumpBoundNs;
+  }
+
+  @Override
+  public long getTrackedBoundNs() {
     return boundNs;
   }
 
@@ -127,6 +133,10 @@ final class SteeredMarketClock implements MarketClock {
     isDoubtful = newIsDoubtful;
     boundNs = newBoundNs;
     isSynchronized = newIsSynchronized;
+  }
+
+  void setJumpBoundNs(long newJumpBoundNs) {
+    jumpBoundNs = newJumpBoundNs;
   }
 
   void setVerifiedTimeNs(long newVerifiedTimeNs) {

@@ -140,6 +140,31 @@ public final class TimeMesh {
     return timeNs;
   }
 
+  /**
+   * Returns how far this node's clock may have jumped. One link's contradiction counts against this
+   * node until a later exchange on any link rules it out.
+   */
+  long computeJumpBoundNs(long nowNs) {
+    long boundNs = 0;
+    for (int index = 0; index < links.size(); index++) {
+      if (links.get(index).isOwnJumpPossible(nowNs)) {
+        boundNs = Math.max(boundNs, computeMaxOwnJumpNs(links.get(index).getJumpDetector()));
+      }
+    }
+    return boundNs;
+  }
+
+  private long computeMaxOwnJumpNs(JumpDetector contradicted) {
+    long jumpNs = contradicted.getMaxJumpNs();
+    for (int index = 0; index < links.size(); index++) {
+      JumpDetector detector = links.get(index).getJumpDetector();
+      if (detector.hasExchangeSince(contradicted.getContradictionTimeNs())) {
+        jumpNs = Math.min(jumpNs, detector.getMaxJumpNs());
+      }
+    }
+    return jumpNs;
+  }
+
   long countClockJumps(PeerLink.JumpSource source, long nowNs) {
     return links.stream().filter(link -> link.getJumpSource(nowNs) == source).count();
   }

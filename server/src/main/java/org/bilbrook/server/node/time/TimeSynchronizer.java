@@ -145,6 +145,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
       ownTime = createOwnTime(nowNs);
       mesh.getPeerTable().setMarketTimeLost(clock.isInitialized() && !clock.isSynchronized());
     }
+    clock.setJumpBoundNs(mesh.computeJumpBoundNs(nowNs));
     if (clock.isSynchronized()) {
       clock.setVerifiedTimeNs(
           unverifiedUpdateCount < MAX_UNVERIFIED_UPDATE_COUNT
@@ -210,7 +211,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
       clock.setQuality(
           clock.isSynchronized() || (ownIndex < replicaCount && replicas.size() > replicaCount / 2),
           true,
-          clock.getBoundNs() + (long) (elapsedNs * HOLDOVER_DRIFT));
+          clock.getTrackedBoundNs() + (long) (elapsedNs * HOLDOVER_DRIFT));
     } else if (reference.index() == ownIndex) {
       if (!wasReference) {
         wallClocks.startSteering(clock.getMapping().slew(), nowNs);
@@ -410,12 +411,14 @@ public final class TimeSynchronizer implements ScheduledAgent {
     stepFloorNs = reference.time().stepFloorNs();
     directEstimate = estimateDirectly(reference, clock.toMarketTimeNs(nowNs));
 
-    // After a step back the clock stands still, and is unusable until the mapping has caught up.
+    // After a step back the clock stands still until the mapping has caught up. It stays usable if
+    // its users have already allowed for that lead, as after a start behind an uneven delay.
+    long maxLeadNs = AGREEMENT_NS + (clock.isSynchronized() ? clock.getTrackedBoundNs() : 0);
     long timeNs = clock.getTimeNs();
     long leadNs = Math.max(0, timeNs - clock.toMarketTimeNs(host.monotonicClock().nanoTime()));
     long knownErrorNs = Math.abs(targetNs - clock.toMarketTimeNs(nowNs)) + leadNs;
     clock.setQuality(
-        leadNs <= AGREEMENT_NS,
+        leadNs <= maxLeadNs,
         hasWideLinks || knownErrorNs > MAX_KNOWN_ERROR_NS,
         estimate.boundNs() + knownErrorNs);
   }

@@ -260,7 +260,8 @@ final class ReleaseCoordinator {
       isHoldOffPending = false;
       long endNs = marketClock.getTimeNs() + node.settings().maxReleaseDelayNs();
       schedule.postponeUntil(endNs);
-      addPendingRelease(endNs + 2 * marketClock.getBoundNs(), inheritedBatchNumber, inheritedHash);
+      addPendingRelease(
+          endNs + 2 * marketClock.getTrackedBoundNs(), inheritedBatchNumber, inheritedHash);
     }
   }
 

@@ -24,6 +24,10 @@ class TimeSynchronizerTest {
   private static final long EPOCH_NS = 1_800_000_000_000_000_000L;
   private static final long MILLISECOND_NS = 1_000_000;
   private static final long SECOND_NS = 1_000_000_000;
+
+  /** Each end of a link waits for at most one probe interval, and the round trip is below 1 ms. */
+  private static final long MAX_ANSWER_DELAY_MS = 11;
+
   private static final int REPLICA_COUNT = 3;
   private static final int NODE_COUNT = 7;
   private static final List<TimeMesh.Member> MEMBERS =
@@ -273,24 +277,21 @@ class TimeSynchronizerTest {
     assertFalse(node.clock.isDoubtful());
   }
 
-  /** A limit in principle: the node cannot know the asymmetry until the delay ends. */
   @ParameterizedTest
   @CsvSource({"20000, 0", "12000, 8000", "0, 20000"})
-  void endOfAsymmetricDelayPausesNodeForAtMostItsError(long outboundUs, long inboundUs) {
+  void endOfAsymmetricDelayKeepsNodeSynchronized(long outboundUs, long inboundUs) {
     startNodes();
     Node node = restartBehindDelay(3, outboundUs, inboundUs);
     assertTrue(node.clock.isDoubtful());
     delayLinks(node.index, 0, 0, 0);
 
-    long unsynchronizedMs = 0;
     for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs++) {
+      long previousTimeNs = node.clock.getTimeNs();
       simulation.runFor(MILLISECOND_NS);
-      unsynchronizedMs += node.isSynchronized() ? 0 : 1;
+      assertTrue(node.isSynchronized(), "elapsedMs " + elapsedMs);
+      assertTrue(node.clock.getTimeNs() >= previousTimeNs, "elapsedMs " + elapsedMs);
       assertEquals(0, measureBoundExcessNs(), "elapsedMs " + elapsedMs);
     }
-    // The node notices the end of its pause at an update, and those are 10 to 15 ms apart.
-    long maxPauseMs = outboundUs > inboundUs ? (outboundUs - inboundUs) / 2000 + 15 : 0;
-    assertTrue(unsynchronizedMs <= maxPauseMs, "unsynchronizedMs " + unsynchronizedMs);
     assertFalse(node.clock.isDoubtful());
   }
 
@@ -341,26 +342,52 @@ class TimeSynchronizerTest {
     "0, 1100",
     "0, 3000"
   })
-  void jumpExceedsBoundsByAtMostItsSizeUntilProbesShowIt(int index, long jumpUs) {
+  void jumpExceedsBoundsByAtMostItsSizeUntilNextProbeIsAnswered(int index, long jumpUs) {
     startNodes();
     Node node = nodes.get(index);
-    // If the reference jumps, its successor's bound falls to 0.
-    long maxExcessNs = Math.abs(jumpUs) * 1000 + (index == 0 ? nodes.get(1).clock.getBoundNs() : 0);
+    long maxExcessNs = Math.abs(jumpUs) * 1000;
     // A monotonic clock loses time only by standing still while its host is paused.
     node.network.setPaused(true);
     simulation.runFor(Math.max(0, -jumpUs) * 1000);
     node.originNs += jumpUs * 1000;
     node.network.setPaused(false);
 
-    // A jump within the links' one-way delay, 200 us here, shows only in a block's minima, and
-    // so can the need for another reference.
-    long maxDurationMs = Math.abs(jumpUs) > (index == 0 ? 1500 : 200) ? 30 : 250;
     for (int elapsedMs = 1; elapsedMs <= 3000; elapsedMs++) {
       simulation.runFor(MILLISECOND_NS);
       long excessNs = measureBoundExcessNs();
       assertTrue(
-          excessNs <= (elapsedMs < maxDurationMs ? maxExcessNs : 0),
+          excessNs <= (elapsedMs < MAX_ANSWER_DELAY_MS ? maxExcessNs : 0),
           "excessNs " + excessNs + ", elapsedMs " + elapsedMs);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0, 500", "3, 4, 500", "3, 4, 50000", "0, 3, 500", "0, 3, 50000"})
+  void answerOnOneLinkWidensBoundByJump(int index, int answeringIndex, long jumpUs) {
+    startNodes();
+    Node node = nodes.get(index);
+    nodes.forEach(it -> it.network.setPaused(it.index != index && it.index != answeringIndex));
+    node.originNs += jumpUs * 1000;
+    simulation.runFor(MAX_ANSWER_DELAY_MS * MILLISECOND_NS);
+
+    assertTrue(node.clock.getBoundNs() >= jumpUs * 1000, "boundNs " + node.clock.getBoundNs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, 50_000})
+  void jumpOfBothClocksOfPeerWidensOtherBoundsOnlyUntilTheirNextAnswer(long jumpUs) {
+    startNodes();
+    nodes.get(3).originNs += jumpUs * 1000;
+    nodes.get(3).hostErrorNs += jumpUs * 1000;
+    // The jump shows with the peer's next probe, and the answer to a later probe rules it out.
+    simulation.runFor((5 + MAX_ANSWER_DELAY_MS) * MILLISECOND_NS);
+
+    for (int elapsedMs = 0; elapsedMs < 2000; elapsedMs++) {
+      simulation.runFor(MILLISECOND_NS);
+      for (Node node : nodes) {
+        long boundNs = node.clock.getBoundNs();
+        assertTrue(node.index == 3 || boundNs < 350_000, "boundNs " + boundNs);
+      }
     }
   }
 
