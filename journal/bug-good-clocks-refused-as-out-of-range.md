@@ -24,7 +24,7 @@ instead of 18 as late and 26 as out of range, but one of -50 ms gave 7 as late i
 It then refuses them. If the jump was its own, it loses market time first and ends the session, and the gateway resends the orders elsewhere.
 
 On real processes, each in its own time namespace, six jumps of 50 ms refused 169 orders as out of range in 0.3.0, and now none, with no false clock status.
-All refusals together fell only from 695 to 655, because [the jump also closes windows](bug-ingress-jump-closes-windows.md).
+All refusals together fell only from 695 to 655, because [the jump also closed windows](bug-ingress-jump-closes-windows.md).
 
 **Cost.** The first refusal of a wrong clock comes up to 20 ms later, or 3.5 s if all time links are down. A clock that is back in range before the verification loses the orders of that time too.
 

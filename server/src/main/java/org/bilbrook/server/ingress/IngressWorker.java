@@ -20,6 +20,7 @@ import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomeReplyDecoder;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.time.VerifiedClock;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.Listener;
 import org.bilbrook.transport.Network;
@@ -54,6 +55,7 @@ public final class IngressWorker implements Agent {
   private final IngressConfig config;
   private final NanoClock clock;
   private final MarketClock marketClock;
+  private final VerifiedClock verifiedClock;
   private final FragmentQueue fragments = new FragmentQueue();
   private final ConfirmationLimits confirmationLimits = new ConfirmationLimits();
   private final IngressMonitor monitor;
@@ -94,6 +96,7 @@ public final class IngressWorker implements Agent {
     this.config = config;
     clock = network.getClock();
     marketClock = config.marketClock();
+    verifiedClock = new VerifiedClock(marketClock);
     long nowNs = clock.nanoTime();
     long maxWindowNs = config.clockSettings().maxWindowNs();
     monitor = new IngressMonitor(config.sourceId(), clock);
@@ -199,9 +202,7 @@ public final class IngressWorker implements Agent {
     }
     long marketTimeNs = marketClock.toMarketTimeNs(nowNs);
     long previousNs = closer.getClosedThroughNs();
-    long receivedThroughNs = nowNs - repairEndNs < 0 ? stallStartNs : drainTimeNs;
-    long deadlineNs = marketTimeNs - (nowNs - receivedThroughNs) - catchUp.getExtraSlackNs(nowNs);
-    boolean hasClosed = closer.closeSlots(deadlineNs, marketTimeNs);
+    boolean hasClosed = closeDueSlots(marketTimeNs, nowNs);
     long closedThroughNs = closer.getClosedThroughNs();
     Connection connection = leader.getConnection();
     if (nowNs - fragmentDueNs >= 0 || (hasClosed && connection != null)) {
@@ -218,6 +219,31 @@ public final class IngressWorker implements Agent {
           marketTimeNs - previousNs, (closedThroughNs - previousNs) / slotNs, slotNs);
     }
     return connection == null ? 0 : fragments.sendFragments(connection);
+  }
+
+  /** Closes the slots that are due even if this node's clock is ahead. */
+  private boolean closeDueSlots(long marketTimeNs, long nowNs) {
+    // A stall may be a jump of the clock, in which no time has passed for the gateways.
+    long unverifiedNs = verifiedClock.updateOmittedNs(marketTimeNs, 0);
+    if (unverifiedNs > 0 && hasPendingRangeCheck()) {
+      // After a jump, that session's deferred orders are resent, and their slots must be open.
+      return false;
+    }
+    boolean isLeadPossible = marketClock.isDoubtful() && !sessions.getSessions().isEmpty();
+    long maxLeadNs = unverifiedNs + (isLeadPossible ? marketClock.getBoundNs() : 0);
+    long receivedThroughNs = nowNs - repairEndNs < 0 ? stallStartNs : drainTimeNs;
+    long lagNs = Math.max(nowNs - receivedThroughNs, maxLeadNs) + catchUp.getExtraSlackNs(nowNs);
+    return closer.closeSlots(marketTimeNs - lagNs, marketTimeNs - maxLeadNs);
+  }
+
+  private boolean hasPendingRangeCheck() {
+    List<GatewaySession> openSessions = sessions.getSessions();
+    for (int index = 0; index < openSessions.size(); index++) {
+      if (openSessions.get(index).rangeCheck.isPending(marketClock)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A fit starts transitions that end in market time, so it waits for the synchronization. */

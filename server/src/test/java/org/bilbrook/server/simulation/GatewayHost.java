@@ -59,6 +59,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
   private long openLoopIntervalNs;
   private int openLoopPayloadLength;
   private RefusalReason lastRefusalReason;
+  private long refusalCount;
   private boolean isSubmitting = true;
   private boolean isBoundReported = true;
   private boolean isSurgeDue;
@@ -161,6 +162,10 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
                 MAX_ONE_WAY_DELAY_NS, jitterNs, boundNs, offsetUncertaintyNs);
   }
 
+  long getRefusalCount() {
+    return refusalCount;
+  }
+
   RefusalReason getLastRefusalReason() {
     return lastRefusalReason;
   }
@@ -170,9 +175,12 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     return wasClockFaulted;
   }
 
+  boolean isLoggedOn() {
+    return newestProcess.client.getState() == GatewayState.LOGGED_ON;
+  }
+
   boolean isDrained() {
-    return newestProcess.client.getState() == GatewayState.LOGGED_ON
-        && newestProcess.client.getOutstandingCount() == 0;
+    return isLoggedOn() && newestProcess.client.getOutstandingCount() == 0;
   }
 
   String describeState() {
@@ -281,6 +289,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       checkOutcomeSequence(gatewaySequence);
       lastRefusalReason = reason;
       recordResult(gatewaySequence, reason.name());
+      refusalCount++;
       wasClockFaulted |= reason == RefusalReason.CLOCK_OUT_OF_RANGE;
       cluster.checker.recordRefusal(gatewayId, gatewaySequence, reason);
     }

@@ -4,12 +4,12 @@ import static org.bilbrook.server.simulation.ScriptedRun.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,15 +59,39 @@ class LostMarketTimeTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-ingress-jump-closes-windows.md")
-  void forwardJumpOfIngressClockRefusesNoOrder() {
-    stepIngressClock(50);
+  @ParameterizedTest
+  @ValueSource(longs = {300, 900, 1600, 3000, 8000, 50_000, 2_000_000})
+  void forwardJumpOfIngressClockRefusesNoOrder(long stepUs) {
+    stepNodeClock("ingress-1", stepUs * 1000);
     run.runForMs(1000);
 
     for (GatewayHost gateway : run.cluster.gateways) {
-      assertNotEquals(RefusalReason.WINDOW_CLOSED, gateway.getLastRefusalReason());
+      assertNull(gateway.getLastRefusalReason(), gateway::describeState);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {6, 20})
+  void onlyIngressKeepsSessionsWhenUnevenDelayFromItsStartEnds(long outboundMs) {
+    findNode("ingress-2").crash();
+    findNode("ingress-1").crash();
+    delayLinksFromIngress(outboundMs * MILLISECOND_NS);
+    findNode("ingress-1").start();
+    run.runForMs(3000);
+    long outageRefusalCount = countRefusals();
+    run.runForMs(2000);
+    assertEquals(outageRefusalCount, countRefusals(), "refusals during the delay");
+    delayLinksFromIngress(50_000);
+
+    for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs++) {
+      run.runForMs(1);
+      for (GatewayHost gateway : run.cluster.gateways) {
+        assertTrue(gateway.isLoggedOn(), gateway::describeState);
+      }
+    }
+    run.assertTrading();
+    assertEquals(outageRefusalCount, countRefusals(), "refusals after the delay");
+    run.assertPromisesKept();
   }
 
   @Test
@@ -160,8 +184,18 @@ class LostMarketTimeTest {
   }
 
   private void stepNodeClock(String nodeName, long stepNs) {
-    run.cluster.services.stream()
-        .filter(node -> node.name.equals(nodeName))
-        .forEach(node -> node.stepMonotonicClock(stepNs));
+    findNode(nodeName).stepMonotonicClock(stepNs);
+  }
+
+  private long countRefusals() {
+    return run.cluster.gateways.stream().mapToLong(GatewayHost::getRefusalCount).sum();
+  }
+
+  private void delayLinksFromIngress(long delayNs) {
+    run.cluster.services.forEach(it -> run.simulation.setDelay("ingress-1", it.name, delayNs, 0));
+  }
+
+  private ServiceHost findNode(String name) {
+    return run.cluster.services.stream().filter(it -> it.name.equals(name)).findAny().orElseThrow();
   }
 }
