@@ -1,6 +1,6 @@
 # A leader whose clock jumped acknowledged orders early
 
-Found by an independent model tester of the core. Fixed, up to a limit in principle.
+Found by an independent model tester of the core. Fixed, up to a limit in principle that an independent model reviewer accepted.
 
 **Symptom.** After five forward jumps of 50 ms in the leader's `CLOCK_MONOTONIC_RAW`, 73 of 23,964 acknowledgements preceded both
 the release time and the delivery of their batch by more than 2 ms. The largest lead was 49.7 ms.
