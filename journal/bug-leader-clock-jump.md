@@ -40,6 +40,9 @@ Simulated jumps of 0.9 and 1.6 ms had advanced an acknowledgement by 148 and 848
 every other node widened its bound by the jump, was doubtful, and slewed after it. Now a reference that is provably over 250 µs from the replicas' median resigns.
 It decides that alone, because the nodes' link bounds differ, and two references would both claim a bound of 0. With only two replicas there is no median, and the tolerance stays 1 ms.
 
+The message first carried the leader's time less its bound. With another random stream, the jump of 0.9 ms again gave 148 µs, 10 ms after the jump, when the leader's bound widens.
+The probable cause is a bound that widens between the release and the message. The message now carries the time itself, which no release time in it can exceed, and that run passes.
+
 ## Relays
 
 A relay had no `VerifiedClock`. With a second relay 1.5 ms away, jumps of 3 ms to 2 s on the first released a batch 245 to 498 µs early. Waiting for a probe after each stall would delay keys by up to 10 ms,

@@ -160,7 +160,7 @@
     <field name="resolvedFragmentNumber" id="1" type="int64" description="Fragments up to and including it need not be retained; may be below an earlier value"/>
     <field name="commitIndex" id="2" type="int64" description="The log index up to which the leader has applied"/>
     <field name="horizonNs" id="3" type="int64" description="Every accepted order with a lower sort key is committed. At least the horizon logged at commitIndex, and ahead of it in an idle market"/>
-    <field name="sendTimeNs" id="5" type="int64" description="The leader's market time less its bound"/>
+    <field name="sendTimeNs" id="5" type="int64" description="The leader's market time"/>
   </sbe:message>
   <sbe:message name="MarketFitUpdate" id="25">
     <data name="fit" id="1" type="bytes"/>

@@ -218,7 +218,8 @@ final class SourceLink {
           .wrapAndApplyHeader(outcomes, 0, header)
           .resolvedFragmentNumber(resolvedFragmentNumber)
           .commitIndex(commitIndex)
-          .sendTimeNs(marketClock.getTimeNs() - marketClock.getBoundNs())
+          // Without the bound, which can have widened since these outcomes were released.
+          .sendTimeNs(marketClock.getTimeNs())
           .horizonNs(horizonNs);
       sendMessage(outcomes, outcomesLength);
       outcomesLength = OUTCOMES_HEADER_LENGTH;
