@@ -1,7 +1,6 @@
 package org.bilbrook.transport;
 
 import java.nio.channels.DatagramChannel;
-import org.agrona.concurrent.NanoClock;
 
 /** Passes the datagrams of one non-blocking socket to a {@link DatagramHandler}. */
 public interface DatagramReader {
@@ -15,7 +14,8 @@ public interface DatagramReader {
   @FunctionalInterface
   interface Factory {
     /** The reader takes receive times from {@code clock}, and does not own {@code channel}. */
-    DatagramReader createReader(DatagramChannel channel, DatagramHandler handler, NanoClock clock);
+    DatagramReader createReader(
+        DatagramChannel channel, DatagramHandler handler, ReceiveClock clock);
   }
 
   /**

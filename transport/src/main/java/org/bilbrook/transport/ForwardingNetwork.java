@@ -54,6 +54,16 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public void enableArrivalTimes() {
+    network.enableArrivalTimes();
+  }
+
+  @Override
+  public long getArrivalTimeNs(long receiveTimeNs) {
+    return network.getArrivalTimeNs(receiveTimeNs);
+  }
+
+  @Override
   public void close() {
     network.close();
   }

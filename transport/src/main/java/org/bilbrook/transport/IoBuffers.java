@@ -18,6 +18,9 @@ final class IoBuffers {
   final ByteBuffer datagramOutput = ByteBuffer.allocateDirect(DatagramSender.MAX_DATAGRAM_LENGTH);
   final ByteBuffer socketInput = ByteBuffer.allocateDirect(CAPACITY);
   final UnsafeBuffer socketInputView = new UnsafeBuffer(socketInput);
+  final ReceiveHeaders socketInputHeaders = new ReceiveHeaders(socketInputView);
+  final ReceiveHeaders sendTimestampHeaders =
+      new ReceiveHeaders(new UnsafeBuffer(socketInput, 0, 0));
   final ByteBuffer socketOutput = ByteBuffer.allocateDirect(CAPACITY);
   final UnsafeBuffer socketOutputView = new UnsafeBuffer(socketOutput);
   final ByteBuffer ciphertextInput = ByteBuffer.allocate(CAPACITY + MAX_TLS_RECORD_LENGTH);

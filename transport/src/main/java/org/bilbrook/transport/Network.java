@@ -52,6 +52,21 @@ public interface Network extends AutoCloseable {
     return getClock();
   }
 
+  /**
+   * Asks the kernel to stamp what arrives on the TLS connections and datagram sockets opened later.
+   */
+  default void enableArrivalTimes() {}
+
+  /**
+   * Returns when the message or datagram that a handler is processing arrived at this host, which
+   * excludes its time in the socket buffer. The result is on {@link #getClock}, and never precedes
+   * the arrival of the message's last byte. It is {@code receiveTimeNs} if nothing earlier is
+   * known.
+   */
+  default long getArrivalTimeNs(long receiveTimeNs) {
+    return receiveTimeNs;
+  }
+
   /** Closes all listeners and connections without running their handlers. */
   @Override
   void close();

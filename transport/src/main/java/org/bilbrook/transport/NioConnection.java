@@ -17,7 +17,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Connection} on a non-blocking socket, with or without TLS. */
-final class NioConnection extends FramedConnection implements DatagramSender {
+final class NioConnection extends FramedConnection implements DatagramSender, SendTimer {
   static final long CONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
   static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -43,6 +43,7 @@ final class NioConnection extends FramedConnection implements DatagramSender {
   private @Nullable TlsHandshake handshake;
   private @Nullable TlsRecordCodec codec;
   private @Nullable DatagramChannel datagramChannel;
+  private @Nullable ConnectionTimestamps timestamps;
   private boolean isHandshakeStepRunning;
   private boolean isAcknowledgementDelayed;
   private boolean isOutputShutDown;
@@ -226,6 +227,9 @@ final class NioConnection extends FramedConnection implements DatagramSender {
         datagramChannel.configureBlocking(false);
         datagramChannel.connect(channel.getRemoteAddress());
       }
+      if (timestamps != null) {
+        timestamps.prepareDatagram(datagramChannel);
+      }
       ByteBuffer output = buffers.datagramOutput.clear();
       buffer.getBytes(0, output, length);
       datagramChannel.write(output.flip());
@@ -237,7 +241,20 @@ final class NioConnection extends FramedConnection implements DatagramSender {
   }
 
   @Override
+  public void startSendTimer() {
+    if (timestamps != null) {
+      timestamps.startSendTimer();
+    }
+  }
+
+  @Override
+  public long stopSendTimer() {
+    return timestamps == null ? UNKNOWN_DELAY : timestamps.stopSendTimer();
+  }
+
+  @Override
   void closeStream() {
+    timestamps = null;
     CloseHelper.quietClose(datagramChannel);
     hasDeadline = false;
     writer.discardUnsentRecords();
@@ -274,8 +291,8 @@ final class NioConnection extends FramedConnection implements DatagramSender {
     deliverInbound();
     for (int i = 0; i < MAX_READS_PER_POLL && key.isValid() && shouldRead(); i++) {
       ByteBuffer input = buffers.socketInput.clear();
-      int length = channel.read(input);
-      long receiveTimeNs = network.getClock().nanoTime();
+      int length = timestamps == null ? channel.read(input) : timestamps.readStream();
+      long receiveTimeNs = network.getReceiveClock().recordRead();
       if (length < 0) {
         receiveEndOfStream();
       } else if (handshake != null) {
@@ -300,7 +317,19 @@ final class NioConnection extends FramedConnection implements DatagramSender {
 
   private void receiveRecords(TlsRecordCodec codec, ByteBuffer records, long receiveTimeNs)
       throws IOException {
-    receive(buffers.plaintextInputView, 0, codec.decryptRecords(records), receiveTimeNs);
+    long readTimestampNs =
+        timestamps == null ? ReceiveClock.NO_TIMESTAMP : timestamps.getReadTimestampNs();
+    int length = codec.decryptRecords(records);
+    // The timestamp is that of the last segment. An earlier record can have been retransmitted
+    // since.
+    int offset = 0;
+    if (readTimestampNs != ReceiveClock.NO_TIMESTAMP) {
+      offset = codec.getLastRecordOffset();
+      receive(buffers.plaintextInputView, 0, offset, receiveTimeNs);
+    }
+    network.getReceiveClock().setTimestampNs(readTimestampNs);
+    receive(buffers.plaintextInputView, offset, length - offset, receiveTimeNs);
+    network.getReceiveClock().setTimestampNs(ReceiveClock.NO_TIMESTAMP);
     if (codec.isClosedByPeer()) {
       receiveEndOfStream();
     } else if (codec.hasControlOutput()) {
@@ -337,6 +366,9 @@ final class NioConnection extends FramedConnection implements DatagramSender {
         var establishedCodec =
             new TlsRecordCodec(engine, buffers, network.getScheduler().getQueuePool());
         codec = establishedCodec;
+        if (network.getReceiveClock().isTimestamping()) {
+          timestamps = ConnectionTimestamps.tryEnable(channel, buffers);
+        }
         handshakeDurationNs = network.getClock().nanoTime() - creationTimeNs;
         establishConnection(current.getPeerName(), security.isMutual(), acceptor);
         receiveRecords(establishedCodec, current.input.getContent(), network.getClock().nanoTime());

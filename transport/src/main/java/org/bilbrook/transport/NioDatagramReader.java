@@ -3,7 +3,6 @@ package org.bilbrook.transport;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
-import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The {@link DatagramReader} on {@link DatagramChannel#receive}. */
@@ -12,9 +11,9 @@ final class NioDatagramReader implements DatagramReader {
   private final UnsafeBuffer inputView = new UnsafeBuffer(input);
   private final DatagramChannel channel;
   private final DatagramHandler handler;
-  private final NanoClock clock;
+  private final ReceiveClock clock;
 
-  NioDatagramReader(DatagramChannel channel, DatagramHandler handler, NanoClock clock) {
+  NioDatagramReader(DatagramChannel channel, DatagramHandler handler, ReceiveClock clock) {
     this.channel = channel;
     this.handler = handler;
     this.clock = clock;
@@ -23,7 +22,7 @@ final class NioDatagramReader implements DatagramReader {
   @Override
   public void readDatagrams() {
     for (int count = 0; count < MAX_DATAGRAMS_PER_POLL && tryReceiveDatagram(); count++) {
-      handler.onDatagram(inputView, input.position(), clock.nanoTime());
+      handler.onDatagram(inputView, input.position(), clock.recordRead());
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.SystemEpochNanoClock;
 import org.agrona.concurrent.SystemNanoClock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ public final class NioNetwork implements Network {
 
   private final NanoClock clock;
   private final @Nullable NanoClock unslewedClock = RawMonotonicClock.findUnslewedClock();
+  private final ReceiveClock receiveClock;
   private final NetworkExecutors executors;
   private final Selector selector;
   private final IoBuffers buffers = new IoBuffers();
@@ -66,6 +68,7 @@ public final class NioNetwork implements Network {
 
   NioNetwork(NanoClock clock, NetworkExecutors executors) {
     this.clock = clock;
+    receiveClock = new ReceiveClock(clock, new SystemEpochNanoClock());
     this.executors = executors;
     this.nextMaintenanceTimeNs = clock.nanoTime();
     try {
@@ -185,6 +188,16 @@ public final class NioNetwork implements Network {
   }
 
   @Override
+  public void enableArrivalTimes() {
+    receiveClock.enableTimestamps();
+  }
+
+  @Override
+  public long getArrivalTimeNs(long receiveTimeNs) {
+    return receiveClock.getArrivalTimeNs(receiveTimeNs);
+  }
+
+  @Override
   public void close() {
     if (!selector.isOpen()) {
       return;
@@ -202,6 +215,10 @@ public final class NioNetwork implements Network {
     return scheduler;
   }
 
+  ReceiveClock getReceiveClock() {
+    return receiveClock;
+  }
+
   IoBuffers getBuffers() {
     return buffers;
   }
@@ -214,7 +231,7 @@ public final class NioNetwork implements Network {
       throws IOException {
     register(channel)
         .interestOps(SelectionKey.OP_READ)
-        .attach(datagramReaderFactory.createReader(channel, handler, clock));
+        .attach(datagramReaderFactory.createReader(channel, handler, receiveClock));
   }
 
   /** Runs {@code completion} in a later poll. Thread-safe. */

@@ -12,6 +12,7 @@ final class TlsRecordCodec {
   private final SSLEngine engine;
   private final IoBuffers buffers;
   private final ByteQueue incompleteRecord;
+  private int lastRecordOffset;
   private boolean hasControlOutput;
   private boolean isClosedByPeer;
 
@@ -30,6 +31,14 @@ final class TlsRecordCodec {
     return isClosedByPeer;
   }
 
+  /**
+   * Returns the plaintext offset of the last record of {@link #decryptRecords}, which may be
+   * incomplete.
+   */
+  int getLastRecordOffset() {
+    return lastRecordOffset;
+  }
+
   /** Consumes {@code ciphertext}, and returns the length of {@link IoBuffers#plaintextInput}. */
   int decryptRecords(ByteBuffer ciphertext) throws SSLException {
     ByteBuffer source = buffers.ciphertextInput.clear();
@@ -39,7 +48,9 @@ final class TlsRecordCodec {
     }
     source.put(ciphertext).flip();
     ByteBuffer plaintext = buffers.plaintextInput.clear();
+    lastRecordOffset = 0;
     while (source.hasRemaining() && !isClosedByPeer) {
+      lastRecordOffset = plaintext.position();
       SSLEngineResult result = engine.unwrap(source, plaintext);
       if (result.getStatus() == Status.BUFFER_UNDERFLOW) {
         incompleteRecord.append(source);

@@ -17,6 +17,7 @@ public final class ProbeSampler {
   private final NanoClock monotonicClock;
   private final @Nullable NanoClock rawClock;
   private final @Nullable TimestampConverter rawConverter;
+  private final SendDelayTracker sendDelay = new SendDelayTracker();
   private final Probe probe = new Probe();
   private long echoNs = Probe.NO_ECHO;
 
@@ -59,6 +60,14 @@ public final class ProbeSampler {
             : rawConverter.convertTimestamp(receiveTimeNs, rawConverter.sampleClocks());
   }
 
+  /**
+   * Records how long after its reading the last probe left this host. The service would take half
+   * of that for clock error, so later probes understate their held time by it.
+   */
+  public void recordSendDelay(long delayNs) {
+    sendDelay.recordDelay(delayNs, probe.getMonotonicNs());
+  }
+
   /** Discards the echo. Call it when the connection closes. */
   public void clearEcho() {
     echoNs = Probe.NO_ECHO;
@@ -95,7 +104,11 @@ public final class ProbeSampler {
         readingNs = timeNs;
       }
     }
-    long heldNs = echoNs == Probe.NO_ECHO ? 0 : heldUntilNs - echoReceiveTimeNs;
+    // The send delay lengthens the uplink, so this lengthens the downlink by as much.
+    long heldNs =
+        echoNs == Probe.NO_ECHO
+            ? 0
+            : Math.max(0, heldUntilNs - echoReceiveTimeNs - sendDelay.getMinDelayNs());
     return probe
         .set(readingNs, monotonicNs, echoNs, heldNs, frameBoundNs, source.getStepCount())
         .setRawMonotonicNs(rawClock == null ? Probe.NO_RAW_TIME : heldUntilNs);

@@ -40,6 +40,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   private final GatewaySettings settings;
   private final GuardedListener listener;
+  private final Network network;
   private final NanoClock clock;
   private final IngressConnector connector;
   private final ProbeSampler sampler;
@@ -70,6 +71,8 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
         new GuardedListener(
             listener, cause -> stopClient(GatewayState.CLOSED, "the listener failed: " + cause));
     clock = network.getClock();
+    network.enableArrivalTimes();
+    this.network = network;
     connector = new IngressConnector(settings, network, random, new SessionListener());
     sampler = new ProbeSampler(settings.clockSource(), clock, network.getUnslewedClock());
     orders = new OrderBuffer(settings.maxBufferedBytes());
@@ -326,7 +329,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private void applyStatus(StatusDecoder message, long receiveTimeNs) {
     sequenceLimit = message.gatewaySequenceLimit();
     sender.applyReceipt(message, receiveTimeNs);
-    sampler.recordServiceTime(message.marketTimeNs(), receiveTimeNs);
+    sampler.recordServiceTime(message.marketTimeNs(), network.getArrivalTimeNs(receiveTimeNs));
     sender.setIntervals(message.frameIntervalNs(), message.lingerNs(), receiveTimeNs);
 
     if (state == GatewayState.LOGGED_ON && message.clockStatus() != clockStatus.getCode()) {

@@ -12,6 +12,7 @@ import org.bilbrook.protocol.sbe.gateway.FrameEncoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
 import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.SendTimer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +149,9 @@ final class FrameSender {
   void sendFrames(Connection connection, long confirmedSequence, long nowNs) {
     supplier.submitPendingOrders();
     Probe probe = sampler.sampleProbe();
+    if (connection instanceof SendTimer timer) {
+      timer.startSendTimer();
+    }
     supplier.submitPendingOrders();
     if (sampler.coverOrders(orders.hasUnsentOrders())
         && confirmedSequence < orders.getNextSequence() - 1) {
@@ -163,6 +167,7 @@ final class FrameSender {
     bounds.discardConfirmed(confirmedSequence, orders.getNextSequence());
     if (datagrams.isActive()) {
       sendAsDatagram(connection, probe, confirmedSequence, nowNs);
+      recordSendDelay(connection);
     } else {
       if (isFollowUpDue && canUseDatagram() && datagrams.canSendCopy(connection)) {
         // A datagram is microseconds faster, so probes on the stream alone would bias this clock.
@@ -170,7 +175,16 @@ final class FrameSender {
       }
       long sentSequence = orders.getRunFirstSequence();
       sendOnStream(connection, probe, confirmedSequence, nowNs);
+      recordSendDelay(connection);
       datagrams.testPath(connection, probe.getMonotonicNs(), sentSequence, nowNs);
+    }
+  }
+
+  private void recordSendDelay(Connection connection) {
+    long delayNs =
+        connection instanceof SendTimer timer ? timer.stopSendTimer() : SendTimer.UNKNOWN_DELAY;
+    if (delayNs != SendTimer.UNKNOWN_DELAY) {
+      sampler.recordSendDelay(delayNs);
     }
   }
 

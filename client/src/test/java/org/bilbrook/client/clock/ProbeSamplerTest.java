@@ -33,6 +33,21 @@ class ProbeSamplerTest {
   }
 
   @Test
+  void shortensHeldTimeByShortestRecentSendDelay() {
+    for (long delayNs : new long[] {10, 30, 500}) {
+      host.monotonicNs += 20_000_000;
+      sampler.sampleProbe();
+      sampler.recordSendDelay(delayNs);
+    }
+    sampler.recordServiceTime(42, host.monotonicNs);
+    assertEquals(0, sampler.sampleProbe().getHeldNs());
+
+    host.monotonicNs += 600;
+
+    assertEquals(570, sampler.sampleProbe().getHeldNs());
+  }
+
+  @Test
   void sendsNoRawTimeWithoutRawClock() {
     assertEquals(Probe.NO_RAW_TIME, sampler.sampleProbe().getRawMonotonicNs());
   }

@@ -25,6 +25,9 @@ public final class Probe {
   /** Value of {@code rawMonotonicNs} for a sender that cannot read an unslewed clock. */
   public static final long NO_RAW_TIME = Long.MIN_VALUE;
 
+  /** A host's raw clock and market time differ in rate by less than 2,000 ppm. */
+  private static final int RATE_ERROR_DIVISOR = 500;
+
   private long readingNs;
   private long monotonicNs;
   private long echoNs = NO_ECHO;
@@ -76,6 +79,19 @@ public final class Probe {
             buffer.getLong(offset + 32, LITTLE_ENDIAN),
             buffer.getInt(offset + 40, LITTLE_ENDIAN))
         .setRawMonotonicNs(buffer.getLong(offset + 44, LITTLE_ENDIAN));
+  }
+
+  /**
+   * Returns the latest market time at which this probe can have arrived. If {@code queueDelayNs}
+   * would make the round trip negative, the kernel's clock is not this process's, and it is
+   * ignored.
+   *
+   * @param readTimeNs the market time of the socket read
+   * @param queueDelayNs the probe's time in the socket buffer, on the host's raw clock
+   */
+  public long computeArrivalTimeNs(long readTimeNs, long queueDelayNs) {
+    long arrivalTimeNs = readTimeNs - queueDelayNs + queueDelayNs / RATE_ERROR_DIVISOR;
+    return echoNs != NO_ECHO && arrivalTimeNs - echoNs >= heldNs ? arrivalTimeNs : readTimeNs;
   }
 
   /** Returns the reading of the clock that stamps orders, in epoch nanoseconds. */

@@ -9,6 +9,7 @@ import org.bilbrook.core.clock.Probe;
 import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.Network;
 
 /**
  * Applies a frame to its session: updates the clock estimator, admits the orders, advances the
@@ -26,6 +27,7 @@ final class FrameProcessor {
   private final IngressSettings settings;
   private final long maxWindowNs;
   private final MarketClock marketClock;
+  private final Network network;
   private final OrderAdmission admission;
   private final FrameIntervalController controller;
   private final FramePacer pacer;
@@ -36,6 +38,7 @@ final class FrameProcessor {
 
   FrameProcessor(
       IngressConfig config,
+      Network network,
       WorkerClocks clocks,
       OrderAdmission admission,
       FrameIntervalController controller,
@@ -46,6 +49,7 @@ final class FrameProcessor {
     this.settings = config.settings();
     this.maxWindowNs = config.clockSettings().maxWindowNs();
     this.marketClock = config.marketClock();
+    this.network = network;
     this.clocks = clocks;
     this.admission = admission;
     this.controller = controller;
@@ -130,7 +134,9 @@ final class FrameProcessor {
       clocks.discardStaleFit(marketTimeNs, marketBoundNs, marketClock.getUtcOffsetNs());
       clocks.advanceTo(marketTimeNs, marketBoundNs);
       session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
-      session.estimator.addProbe(probe, marketTimeNs, marketBoundNs);
+      long queueDelayNs = receiveTimeNs - network.getArrivalTimeNs(receiveTimeNs);
+      session.estimator.addProbe(
+          probe, probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs), marketBoundNs);
       long leadNs = probe.getReadingNs() - session.estimator.getCorrectionNs() - marketTimeNs;
       boolean isOutOfRange =
           session.estimator.getStatus() == ClockStatus.OFFSET_BEYOND_WINDOW || leadNs > maxWindowNs;

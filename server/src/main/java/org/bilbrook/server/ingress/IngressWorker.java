@@ -113,9 +113,10 @@ public final class IngressWorker implements Agent {
     leader = new LeaderLink(config, network, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, marketClock, maxWindowNs);
     clocks = new WorkerClocks(config.sourceId(), config.clockSettings());
+    network.enableArrivalTimes();
     processor =
         new FrameProcessor(
-            config, clocks, admission, controller, pacer, replies, fragments, monitor);
+            config, network, clocks, admission, controller, pacer, replies, fragments, monitor);
     sessions =
         new SessionTable(config, clocks, closer, admission, catchUp, replies, leader, monitor);
     outcomeQueries = new OutcomeQueries(leader, replies);

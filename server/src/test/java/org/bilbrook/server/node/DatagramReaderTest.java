@@ -3,6 +3,7 @@ package org.bilbrook.server.node;
 import static org.bilbrook.transport.DatagramSender.MAX_DATAGRAM_LENGTH;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,7 +13,9 @@ import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.agrona.concurrent.SystemEpochNanoClock;
 import org.bilbrook.transport.DatagramReader;
+import org.bilbrook.transport.ReceiveClock;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DatagramReaderTest {
   private final List<ByteBuffer> received = new ArrayList<>();
+  private final ReceiveClock clock = new ReceiveClock(System::nanoTime, new SystemEpochNanoClock());
+  private final List<Long> arrivalTimesNs = new ArrayList<>();
   private final Random random = new Random(1);
   @AutoClose private final DatagramChannel sender = openChannel();
   @AutoClose private final DatagramChannel receiver = openChannel();
@@ -40,6 +45,28 @@ class DatagramReaderTest {
   void usesRecvmmsgOnLinux() {
     assertInstanceOf(
         BatchDatagramReader.class, createReader(BatchDatagramReader::createReader, receiver));
+  }
+
+  /** The kernel enables timestamps asynchronously, so the exchange is repeated. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void givesEachDatagramOfBatchItsOwnArrivalTime() throws IOException {
+    clock.enableTimestamps();
+    DatagramReader reader = createReader(BatchDatagramReader::createReader, receiver);
+    long secondSendTimeNs;
+    do {
+      received.clear();
+      arrivalTimesNs.clear();
+      long firstSendTimeNs = System.nanoTime();
+      sendDatagram(receiver, 1);
+      secondSendTimeNs = System.nanoTime();
+      sendDatagram(receiver, 2);
+
+      readUntilCount(reader, 2);
+
+      assertTrue(arrivalTimesNs.getFirst() >= firstSendTimeNs);
+      assertTrue(arrivalTimesNs.getLast() >= secondSendTimeNs);
+    } while (arrivalTimesNs.getFirst() >= secondSendTimeNs);
   }
 
   @ParameterizedTest
@@ -79,12 +106,13 @@ class DatagramReaderTest {
   private DatagramReader createReader(DatagramReader.Factory factory, DatagramChannel channel) {
     return factory.createReader(
         channel,
-        (buffer, length, _) -> {
+        (buffer, length, receiveTimeNs) -> {
+          arrivalTimesNs.add(clock.getArrivalTimeNs(receiveTimeNs));
           byte[] bytes = new byte[length];
           buffer.getBytes(0, bytes);
           received.add(ByteBuffer.wrap(bytes));
         },
-        System::nanoTime);
+        clock);
   }
 
   private void readUntilCount(DatagramReader reader, int datagramCount) {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.LongArrayQueue;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -30,6 +31,9 @@ final class ImpairedConnection implements Connection, DatagramSender {
   private final TimerQueue.Timer timer;
   private final MessageQueue heldMessages;
   private final MessageQueue.Consumer heldMessageConsumer = this::deliverHeldMessage;
+
+  /** For each held message, its time in the real socket buffer. */
+  private final LongArrayQueue heldQueueDelaysNs = new LongArrayQueue();
 
   private final String peerName;
   private final long inboundDelayNs;
@@ -284,13 +288,16 @@ final class ImpairedConnection implements Connection, DatagramSender {
 
   /** The thread's lateness is not the path's: a client on its own core would read on time. */
   private void deliverHeldMessage(DirectBuffer buffer, int length, long dueTimeNs) {
-    deliverMessage(buffer, 0, length, Math.max(dueTimeNs, readResumeTimeNs));
+    deliverMessage(
+        buffer, 0, length, Math.max(dueTimeNs, readResumeTimeNs), heldQueueDelaysNs.pollLong());
   }
 
-  private void deliverMessage(DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+  private void deliverMessage(
+      DirectBuffer buffer, int offset, int length, long receiveTimeNs, long queueDelayNs) {
     network.notifyEventListener();
     Objects.requireNonNull(handler)
-        .onMessage(this, buffer, offset, length, timeline.toMonotonicNs(receiveTimeNs));
+        .onMessage(
+            this, buffer, offset, length, network.recordDelivery(receiveTimeNs, queueDelayNs));
   }
 
   private void closeAfterException(RuntimeException exception) {
@@ -320,12 +327,14 @@ final class ImpairedConnection implements Connection, DatagramSender {
         timer.schedule(throttledUntilNs);
       }
       long dueTimeNs = readTimeNs + inboundDelayNs + timeline.drawDownlinkDelayNs();
+      long queueDelayNs = network.getQueueDelayNs(readTimeNs);
       if (heldMessages.isEmpty()
           && isEstablished
           && canDeliver()
           && dueTimeNs <= timeline.getTimeNs()) {
-        deliverMessage(buffer, offset, length, dueTimeNs);
+        deliverMessage(buffer, offset, length, dueTimeNs, queueDelayNs);
       } else {
+        heldQueueDelaysNs.addLong(queueDelayNs);
         heldMessages.append(buffer, offset, length, dueTimeNs);
         timer.schedule(timeline.toTrueClockNs(heldMessages.getFirstDueTimeNs()));
       }

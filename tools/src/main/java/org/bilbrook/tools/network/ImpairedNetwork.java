@@ -32,6 +32,8 @@ public class ImpairedNetwork implements Network {
   private List<ActiveFault> faults = List.of();
   private boolean isIsolated;
   private double inboundLossShare;
+  private long deliveredReceiveTimeNs;
+  private long deliveredQueueDelayNs;
   private Runnable eventListener = () -> {};
 
   /** The clock of {@code realNetwork} must be the true clock of the other two arguments. */
@@ -128,11 +130,39 @@ public class ImpairedNetwork implements Network {
     return timeline.getRawClock();
   }
 
+  @Override
+  public final void enableArrivalTimes() {
+    realNetwork.enableArrivalTimes();
+  }
+
+  @Override
+  public final long getArrivalTimeNs(long receiveTimeNs) {
+    return receiveTimeNs - (receiveTimeNs == deliveredReceiveTimeNs ? deliveredQueueDelayNs : 0);
+  }
+
   /** Closes this view's listeners and connections, as a crash would, but not the real network. */
   @Override
   public void close() {
     listeners.forEach(Listener::close);
     List.copyOf(connections).forEach(ImpairedConnection::abortConnection);
+  }
+
+  /**
+   * Returns how long the real message that was read at {@code readTimeNs} was in its socket buffer.
+   */
+  final long getQueueDelayNs(long readTimeNs) {
+    return readTimeNs - realNetwork.getArrivalTimeNs(readTimeNs);
+  }
+
+  /**
+   * Sets the arrival time of the next delivery, and returns its receive time on the monotonic
+   * clock.
+   */
+  final long recordDelivery(long trueTimeNs, long queueDelayNs) {
+    long arrivalTimeNs = timeline.toMonotonicNs(trueTimeNs - queueDelayNs);
+    deliveredReceiveTimeNs = queueDelayNs == 0 ? arrivalTimeNs : timeline.toMonotonicNs(trueTimeNs);
+    deliveredQueueDelayNs = deliveredReceiveTimeNs - arrivalTimeNs;
+    return deliveredReceiveTimeNs;
   }
 
   final void notifyEventListener() {
@@ -199,7 +229,8 @@ public class ImpairedNetwork implements Network {
       return realListener.receiveDatagrams(
           (buffer, length, receiveTimeNs) -> {
             if (!timeline.drawLoss(inboundLossShare)) {
-              handler.onDatagram(buffer, length, timeline.toMonotonicNs(receiveTimeNs));
+              handler.onDatagram(
+                  buffer, length, recordDelivery(receiveTimeNs, getQueueDelayNs(receiveTimeNs)));
             }
           });
     }
