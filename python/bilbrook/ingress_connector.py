@@ -127,6 +127,7 @@ class IngressConnector:
                 endpoint.port,
                 (self._tls_context, endpoint.node),
                 self._reconnect_timeout_s,
+                link.prober.socket_times,
             )
             link.is_connected = True
             if self._is_attempt(link):

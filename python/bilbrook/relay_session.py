@@ -13,9 +13,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bilbrook.batch import Ciphertext
 from bilbrook.credentials import Credentials, Endpoint
+from bilbrook.socket_times import HAS_RAW_CLOCK, read_raw_clock_ns
 from bilbrook.wire import (
     CONNECTION_ERRORS,
-    HAS_RAW_CLOCK,
     PROBE_FORMAT,
     Connection,
     Message,
@@ -24,7 +24,6 @@ from bilbrook.wire import (
     decode_message,
     encode_message,
     encode_text,
-    read_raw_clock_ns,
 )
 
 SCHEMA_ID = 3

@@ -5,11 +5,18 @@ import contextlib
 import math
 import ssl
 import struct
-import sys
 import time
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
+
+from bilbrook.socket_times import (
+    HAS_KERNEL_TIMESTAMPS,
+    HAS_RAW_CLOCK,
+    SocketTimes,
+    TimestampingSocket,
+    read_raw_clock_ns,
+)
 
 SCHEMA_VERSION = 1
 NO_ECHO = -(2**63)
@@ -18,7 +25,6 @@ NO_RAW_TIME = -(2**63)
 UNOBSERVED_BOUND_NS = 3600 * 10**9
 PROBE_FORMAT = "qqqqqiq"
 CONNECT_TIMEOUT_S = 5.0
-HAS_RAW_CLOCK = hasattr(time, "CLOCK_MONOTONIC_RAW") or sys.platform == "win32"
 
 # The failures after which a client tries another endpoint.
 CONNECTION_ERRORS = (OSError, EOFError)
@@ -90,13 +96,6 @@ def decode_message(schema_id: int, message: bytes, max_version: int = SCHEMA_VER
     return Message(template_id, block, message[data_offset:], time.monotonic_ns())
 
 
-def read_raw_clock_ns() -> int:
-    """Reads a clock that no time daemon slews if HAS_RAW_CLOCK, and else the monotonic clock."""
-    if hasattr(time, "CLOCK_MONOTONIC_RAW"):
-        return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
-    return time.perf_counter_ns() if HAS_RAW_CLOCK else time.monotonic_ns()
-
-
 class Probe(NamedTuple):
     reading_ns: int
     monotonic_ns: int
@@ -156,20 +155,27 @@ class Prober:
     def __init__(self, reported_bound_ns: int | None, clock: SystemClock | None = None) -> None:
         self._reported_bound_ns = -1 if reported_bound_ns is None else math.ceil(reported_bound_ns)
         self._clock = clock or SystemClock()
+        self.socket_times = SocketTimes()
         self._echo_ns = NO_ECHO
         self._echo_receive_time_ns = 0
 
     def record_timestamp(self, market_time_ns: int, receive_time_ns: int) -> None:
         """`receive_time_ns` is on the monotonic clock, which may run 10% fast."""
         self._echo_ns = market_time_ns
-        min_age_ns = (time.monotonic_ns() - receive_time_ns) * 10 // 11
-        self._echo_receive_time_ns = read_raw_clock_ns() - min_age_ns
+        arrival_time_ns = self.socket_times.arrival_time_ns
+        if arrival_time_ns is None:
+            min_age_ns = (time.monotonic_ns() - receive_time_ns) * 10 // 11
+            arrival_time_ns = read_raw_clock_ns() - min_age_ns
+        self._echo_receive_time_ns = arrival_time_ns
 
     def sample_probe(self) -> Probe:
         """Returns the fields of PROBE_FORMAT."""
         reading_ns, monotonic_ns = self._clock.read_times_ns()
         raw_time_ns = self._clock.raw_time_ns
-        held_ns = 0 if self._echo_ns == NO_ECHO else raw_time_ns - self._echo_receive_time_ns
+        self.socket_times.unsent_reading_ns = reading_ns
+        # The send delay lengthens the uplink, so this lengthens the downlink by as much.
+        held_ns = raw_time_ns - self._echo_receive_time_ns - self.socket_times.min_send_delay_ns
+        held_ns = 0 if self._echo_ns == NO_ECHO else max(0, held_ns)
         bound_ns, step_count = self._reported_bound_ns, self._clock.step_count
         raw_ns = raw_time_ns if HAS_RAW_CLOCK else NO_RAW_TIME
         return Probe(reading_ns, monotonic_ns, self._echo_ns, held_ns, bound_ns, step_count, raw_ns)
@@ -224,12 +230,17 @@ class Connection:
         port: int,
         tls: tuple[ssl.SSLContext, str] | None,
         tcp_timeout_s: float | None = None,
+        socket_times: SocketTimes | None = None,
     ) -> "Connection":
         """Connects; `tls` is the context and the expected node name, or None for plain TCP."""
         context, node = tls or (None, None)
         async with _limit_silence(CONNECT_TIMEOUT_S):
             async with _limit_silence(tcp_timeout_s):
                 reader, writer = await asyncio.open_connection(host, port)
+            if socket_times and HAS_KERNEL_TIMESTAMPS:
+                duplicate = TimestampingSocket(writer.get_extra_info("socket").dup(), socket_times)
+                writer.transport.abort()
+                reader, writer = await asyncio.open_connection(sock=duplicate)
             if context:
                 await writer.start_tls(context)
         if tls:
