@@ -1,0 +1,74 @@
+# What a clock probe measures
+
+## Problem
+
+Probes were timed in user space, on a clock that a time daemon slews. So a busy thread looked like path delay, and a
+client with a slow receive path looked like a clock that is ahead.
+
+All figures are from three CPUs of a busy virtual machine, on loopback, with the detector-based estimator.
+
+## Raw monotonic time
+
+A probe carries `CLOCK_MONOTONIC_RAW`, and its held time is on that clock. Its gain was not measured by itself.
+
+| Reading the clock | Time, without allocation |
+|---|---|
+| `System.nanoTime` | 31 ns |
+| Foreign function API, Java 25 | 31 ns |
+| JNA's direct mapping, Java 17 | 130 to 155 ns |
+
+Nodes read that clock for every timestamp, so JNA serves only Java 17 to 21.
+
+## Kernel receive timestamps
+
+`SO_TIMESTAMPNS` gives real time. `TimestampConverter` adds the largest offset that it has sampled since before the arrival, so a
+step or a slew only makes the result later. Two opposite steps between two samples escape it. A stream's timestamp is that of the
+last segment read, so Java applies it only to the last TLS record. Python applies it to the whole read, which is still causal,
+because that segment was sent last. Admission and timeouts keep the time of the read.
+
+`peak.toml` with 60 gateways, 10,000 orders and 500 races a second and 2 participants, for 12 s. Seeds 11, 12 and 13, run alternately:
+
+| Timestamps | Gain | Bound ratio, p99 |
+|---|---|---|
+| None | 0.74, 0.70, 0.69 | 2.42, 2.44, 3.40 |
+| At the ingress | 0.83, 0.80, 0.79 | 1.57, 1.83, 2.06 |
+| **At the gateways too** | 0.89, 0.88, 0.90 | 1.56, 1.51, 1.51 |
+
+An earlier run of the last row, with seed 2 and more stalls, gained 0.76. These runs preceded the load generator's use of the
+send timer, and the removal of the datagram copy.
+
+A Java client needs its socket's descriptor. `NativeSocket` reads it with Agrona's `UnsafeApi`, because reflection needs a further JVM
+option, and a firm's place in a race would then depend on that option.
+
+## The send delay
+
+Gateways on one host share a clock, so any difference between the midpoints of their probes is bias. The table has the median midpoint
+of the fastest transits in each 50 ms, less that of a Java 25 gateway with datagrams, in µs. Each row is one run of real processes.
+
+| Timestamps | Java, TLS only | Java 17 | Python |
+|---|---|---|---|
+| None | -17.8 | 4.2 | 30.8 |
+| Receive, at the ingress | -8.1 | 1.2 | 59.6 |
+| And at the Java gateways, in a run with more stalls | -8.3 | 0.8 | 215.7 |
+| **Receive and send, at all gateways** | -3.6 | 1.0 | -1.8 |
+| **The same, beside 40 other gateways** | -1.4 | 1.0 | -0.8 |
+
+Timestamps at the ingress alone doubled Python's bias. Our first guess was that Java's send path takes 5 µs and needs no correction.
+With cold caches the uplink took 32 to 47 µs. A gateway now reads the kernel's timestamp of each write, and understates the held time by the
+shortest recent delay. That lengthens both directions alike, needs no new field, and can only widen the causal bracket.
+
+On an almost idle ingress, TLS misses the target of 2 µs. The probable cause is that a reply is faster after a TLS read, which has warmed the
+same code. The corrections that the service applied differed by under 1 µs in every row, so only the midpoints show the bias.
+
+The datagram copy of a busy gateway's follow-up frame existed only against the bias of TLS, and is removed.
+
+## The probe rate
+
+A probe needs a frame, which costs a worker 9 to 15 µs; see frame-interval.md. A constant 1,000 a second from 600 gateways would take over five
+cores, and defeat the frame interval's response to overload. So the rate still falls with the load, to 50 a second. At long intervals the
+echo fell further, to the worker's fallback of 30 ms. It now has the same minimum while a gateway sends on time, for at most 17 more replies a second. The gain was not measured.
+
+## CPU for each probe
+
+Not measured, apart from the clock readings above. The ingress makes no further system call, and reads the real-time clock once for
+each socket read. A gateway makes one further `recvmsg` for each frame.
