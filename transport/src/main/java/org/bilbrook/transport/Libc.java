@@ -36,7 +36,21 @@ final class Libc {
           methodType(int.class, int.class, int.class, int.class, long.class, int.class),
           /* isCritical= */ false);
 
+  static final @Nullable MethodHandle GETSOCKOPT =
+      linkFunction(
+          "getsockopt",
+          methodType(int.class, int.class, int.class, int.class, long.class, long.class),
+          /* isCritical= */ false);
+
+  static final @Nullable MethodHandle GETSOCKNAME = linkAddressQuery("getsockname");
+  static final @Nullable MethodHandle GETPEERNAME = linkAddressQuery("getpeername");
+
   private Libc() {}
+
+  private static @Nullable MethodHandle linkAddressQuery(String name) {
+    return linkFunction(
+        name, methodType(int.class, int.class, long.class, long.class), /* isCritical= */ false);
+  }
 
   /** {@code isCritical} omits the thread state transition, for a function that never blocks. */
   private static @Nullable MethodHandle linkFunction(
@@ -118,6 +132,13 @@ final class Libc {
     static native int clock_gettime(int clockId, long timespecAddress);
 
     static native long recvmsg(int descriptor, long headerAddress, int flags);
+
+    static native int getsockname(int descriptor, long resultAddress, long lengthAddress);
+
+    static native int getpeername(int descriptor, long resultAddress, long lengthAddress);
+
+    static native int getsockopt(
+        int descriptor, int level, int option, long valueAddress, long lengthAddress);
 
     static native int setsockopt(
         int descriptor, int level, int option, long valueAddress, int valueLength);

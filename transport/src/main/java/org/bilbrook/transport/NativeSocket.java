@@ -2,12 +2,10 @@ package org.bilbrook.transport;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.channels.NetworkChannel;
 import java.util.Objects;
 import java.util.Set;
-import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +17,7 @@ public record NativeSocket(int descriptor) {
   /** The architectures on which the constants below and {@link ReceiveHeaders} are valid. */
   private static final Set<String> ARCHITECTURES = Set.of("amd64", "aarch64");
 
-  private static final int SOL_SOCKET = 1;
+  static final int SOL_SOCKET = 1;
   private static final int SO_TIMESTAMPNS = 35;
   private static final int SO_TIMESTAMPING = 37;
   private static final int SOF_TIMESTAMPING_TX_SCHED = 1 << 8;
@@ -34,15 +32,8 @@ public record NativeSocket(int descriptor) {
         || !ARCHITECTURES.contains(System.getProperty("os.arch"))) {
       return null;
     }
-    try {
-      // Reflection would need a further JVM option, and a firm's clock estimate would depend on it.
-      Field field = channel.getClass().getDeclaredField("fdVal");
-      return field.getType() == int.class
-          ? new NativeSocket(UnsafeApi.getInt(channel, UnsafeApi.objectFieldOffset(field)))
-          : null;
-    } catch (NoSuchFieldException e) {
-      return null;
-    }
+    int descriptor = SocketDescriptors.findDescriptor(channel);
+    return descriptor == SocketDescriptors.NOT_FOUND ? null : new NativeSocket(descriptor);
   }
 
   /** Requests a timestamp with each read. If the kernel declines, the reads have none. */
