@@ -8,11 +8,11 @@ may slew at 83,333 ppm. In a test with slews of ±5,000 and ±83,333 ppm the bou
 | Option | Result |
 |---|---|
 | Always allow 12.5% | Our first guess. A probe every 100 ms makes that 12.5 ms, so every batch would be marked late |
-| Read `CLOCK_MONOTONIC_RAW` | Built for Java 22 and later. Java 17 has no access to it without native code |
-| **Keep both intervals, and use the wide one for 1 s after the narrow one is contradicted** | Built, for the other runtimes |
+| Use the wide interval only for 1 s after the narrow one is contradicted | Built first, for Java 17 to 21. A slew shows only at the next relay timestamp or probe, so the narrow interval was wrong for its first 100 ms |
+| **Read `CLOCK_MONOTONIC_RAW`** | Built for every Java version: see [clock-evidence.md](clock-evidence.md) |
 
-A slew shows itself at the next relay timestamp or probe, so the narrow interval can be wrong for the
-first 100 ms of one. During a fast slew most batches are marked late.
+Without a raw clock a participant always uses the wide interval, and most batches are marked late. With one, it still
+does so for 1 s after a contradiction.
 
 ## Daemons
 

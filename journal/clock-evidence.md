@@ -37,8 +37,13 @@ because that segment was sent last. Admission and timeouts keep the time of the 
 An earlier run of the last row, with seed 2 and more stalls, gained 0.76. These runs preceded the load generator's use of the
 send timer, and the removal of the datagram copy.
 
-A Java client needs its socket's descriptor. `NativeSocket` reads it with Agrona's `UnsafeApi`, because reflection needs a further JVM
-option, and a firm's place in a race would then depend on that option.
+Java needs the socket's descriptor:
+
+| Option | Result |
+|---|---|
+| The JDK's accessor | Needs `--add-exports`. Nodes use it, but a firm's rank in a race must not depend on a JVM option |
+| Agrona's `UnsafeApi` | Built first, and removed: it reads a private field of the JDK without any check |
+| **Search `/proc/self/fd` for the socket's type and addresses** | Clients use it, once for each socket. It is linear in the open files, so it does not suit an ingress |
 
 ## The send delay
 
