@@ -237,7 +237,9 @@ class Connection:
         async with _limit_silence(CONNECT_TIMEOUT_S):
             async with _limit_silence(tcp_timeout_s):
                 reader, writer = await asyncio.open_connection(host, port)
-            if socket_times and HAS_KERNEL_TIMESTAMPS:
+            # Other event loops bypass the socket's methods, and would read no send timestamp.
+            is_selector_loop = isinstance(asyncio.get_running_loop(), asyncio.SelectorEventLoop)
+            if socket_times and HAS_KERNEL_TIMESTAMPS and is_selector_loop:
                 duplicate = TimestampingSocket(writer.get_extra_info("socket").dup(), socket_times)
                 writer.transport.abort()
                 reader, writer = await asyncio.open_connection(sock=duplicate)
