@@ -198,6 +198,7 @@ class Gateway:
     def flush(self) -> None:
         """Sends the queued orders now. Call it before code that blocks the event loop."""
         if self._sender and self._link and self._has_unsent_orders.is_set():
+            self._link.refresh_echo()
             self._send_frame(self._link)
 
     async def _wait_until_ready(self) -> None:

@@ -54,6 +54,15 @@ class IngressLink:
         # The messages of an abandoned session may still precede StandbyAccepted.
         self.is_leaving_session = False
 
+    def refresh_echo(self) -> None:
+        """Takes the newest timestamp from the socket, which a blocked event loop does not read."""
+        if self.prober.is_echo_stale() and (
+            status := self.connection.peek_message(messages.STATUS, messages.SCHEMA_VERSION)
+        ):
+            with contextlib.suppress(ServiceError):
+                (market_time_ns,) = status.unpack_fields("q")
+                self.prober.record_timestamp(market_time_ns, status.receive_time_ns)
+
 
 class SessionCallbacks(NamedTuple):
     """The requests and events of the sessions. An exception from one ends the connector."""

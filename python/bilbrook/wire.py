@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from bilbrook.peeking_reader import PeekingReader
 from bilbrook.socket_times import (
     HAS_KERNEL_TIMESTAMPS,
     HAS_RAW_CLOCK,
@@ -36,6 +37,8 @@ _MAX_MESSAGE_LENGTH = 4 << 20
 _MIN_STEP_NS = 20_000
 _MAX_CLOCK_READ_NS = 2_000
 _MAX_CLOCK_READ_COUNT = 3
+# The ingress's longest reply interval. An echo widens the clock's bound by 0.1% of its age.
+_MAX_ECHO_AGE_NS = 20_000_000
 _CHECKS_PER_TIMEOUT = 8
 # This much of a message restarts the timeout. Less may be heartbeats behind a corrupt length.
 _MIN_PROGRESS_LENGTH = 8 << 10
@@ -168,6 +171,10 @@ class Prober:
             arrival_time_ns = read_raw_clock_ns() - min_age_ns
         self._echo_receive_time_ns = arrival_time_ns
 
+    def is_echo_stale(self) -> bool:
+        age_ns = read_raw_clock_ns() - self._echo_receive_time_ns
+        return self._echo_ns != NO_ECHO and age_ns > _MAX_ECHO_AGE_NS
+
     def sample_probe(self) -> Probe:
         """Returns the fields of PROBE_FORMAT."""
         reading_ns, monotonic_ns = self._clock.read_times_ns()
@@ -239,10 +246,13 @@ class Connection:
                 reader, writer = await asyncio.open_connection(host, port)
             # Other event loops bypass the socket's methods, and would read no send timestamp.
             is_selector_loop = isinstance(asyncio.get_running_loop(), asyncio.SelectorEventLoop)
-            if socket_times and HAS_KERNEL_TIMESTAMPS and is_selector_loop:
-                duplicate = TimestampingSocket(writer.get_extra_info("socket").dup(), socket_times)
+            if socket_times and is_selector_loop:
+                duplicate = writer.get_extra_info("socket").dup()
                 writer.transport.abort()
-                reader, writer = await asyncio.open_connection(sock=duplicate)
+                if HAS_KERNEL_TIMESTAMPS:
+                    duplicate = TimestampingSocket(duplicate, socket_times)
+                reader = PeekingReader(duplicate)
+                writer = await reader.open_writer()
             if context:
                 await writer.start_tls(context)
         if tls:
@@ -268,6 +278,19 @@ class Connection:
                 parts.append(await self._reader.readexactly(part_length))
                 restart_timeout()
             return decode_message(self._schema_id, b"".join(parts), max_version)
+
+    def peek_message(self, template_id: int, max_version: int) -> Message | None:
+        """Reads the socket now, and returns the newest message with `template_id` that it held.
+
+        `receive` still returns every message, and reports any error.
+        """
+        if isinstance(self._reader, PeekingReader):
+            for encoded in reversed(self._reader.peek_messages()):
+                with contextlib.suppress(ServiceError):
+                    message = decode_message(self._schema_id, encoded, max_version)
+                    if message.template_id == template_id:
+                        return message
+        return None
 
     def close(self) -> None:
         self._writer.transport.abort()
