@@ -22,8 +22,12 @@ to log on again inside `submit`, with blocking I/O, and was not tried.
 
 **Fix.** [A sequence limit](confirmation-limit.md) replaces the timeout, so the gateway keeps its session.
 
-**Open.** In one loop of 13 s on a real cluster, 889 of 3,884 orders were still refused, now as `CLOCK_OUT_OF_RANGE`. The acknowledged
-share equals 10 s of the loop. The probable cause is that the loop reads no `Status`, so the echo ages until the clock's bound exceeds
-`max_window`. No test shows this yet.
+**Second symptom.** In one loop of 13 s on a real cluster, 889 of 3,884 orders were still refused, now as `CLOCK_OUT_OF_RANGE`.
 
-**Test.** `MalformedInputTest.keepsSessionOfGatewayThatConfirmsNoOutcome`.
+**Second cause.** The loop read no `Status`, so every probe carried the same echo. An echo widens the causal bracket by 0.1% of its age.
+
+**Second fix.** When the echo is over 20 ms old, a flush moves the socket's data through TLS into the stream's buffer, and takes the newest
+timestamp from it. It consumes no message, so callbacks, futures and confirmations still wait for the event loop. That needs asyncio's
+selector loop: Windows' default loop has a read pending, which a second read could overtake.
+
+**Tests.** `MalformedInputTest.keepsSessionOfGatewayThatConfirmsNoOutcome`, and `test_submit_loop.py`, which saw a single echo in 20 s before the fix.
