@@ -38,6 +38,9 @@ class ScriptedConnection:
             raise reply
         return reply
 
+    def peek_message(self, _template_id: int, _version: int) -> None:
+        """The scripts never block the event loop."""
+
     def close(self) -> None:
         self.is_closed.set()
 
