@@ -10,6 +10,9 @@ public interface SendTimer {
   /** Starts the timer. */
   void startSendTimer();
 
-  /** Returns the time from the start until the next write reached the network device's queue. */
+  /**
+   * Returns at most the time from the start until the next write reached the network device's
+   * queue.
+   */
   long stopSendTimer();
 }
