@@ -99,13 +99,6 @@ class KernelTimestampTest {
   }
 
   @Test
-  void stepOfRealTimeNeverLengthensSendDelay() {
-    assertEquals(20, ConnectionTimestamps.removeClockGain(1_020, 1_000));
-    assertEquals(SendTimer.UNKNOWN_DELAY, ConnectionTimestamps.removeClockGain(20, 1_000));
-    assertEquals(20, ConnectionTimestamps.removeClockGain(20, -1_000));
-  }
-
-  @Test
   void reportsEndOfStream() {
     connection.close("test");
 

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SocketChannel;
 import org.agrona.concurrent.EpochNanoClock;
-import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.SystemEpochNanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -16,29 +15,25 @@ final class ConnectionTimestamps implements SendTimer {
   private final SocketChannel channel;
   private final NativeSocket streamSocket;
   private final IoBuffers buffers;
-  private final NanoClock clock;
   private @Nullable DatagramChannel datagramChannel;
   private @Nullable NativeSocket datagramSocket;
   private long readTimestampNs = ReceiveClock.NO_TIMESTAMP;
   private boolean isTimingSends;
   private boolean isDatagramSent;
   private long sendStartTimeNs;
-  private long monotonicStartTimeNs;
 
   private ConnectionTimestamps(
-      SocketChannel channel, NativeSocket streamSocket, IoBuffers buffers, NanoClock clock) {
+      SocketChannel channel, NativeSocket streamSocket, IoBuffers buffers) {
     this.channel = channel;
     this.streamSocket = streamSocket;
     this.buffers = buffers;
-    this.clock = clock;
     streamSocket.enableTimestamps();
   }
 
   /** Returns null if this runtime has no access to timestamps. */
-  static @Nullable ConnectionTimestamps tryEnable(
-      SocketChannel channel, IoBuffers buffers, NanoClock clock) {
+  static @Nullable ConnectionTimestamps tryEnable(SocketChannel channel, IoBuffers buffers) {
     NativeSocket socket = NativeSocket.findSocket(channel);
-    return socket == null ? null : new ConnectionTimestamps(channel, socket, buffers, clock);
+    return socket == null ? null : new ConnectionTimestamps(channel, socket, buffers);
   }
 
   /** Like {@link SocketChannel#read} into the cleared {@link IoBuffers#socketInput}. */
@@ -51,7 +46,7 @@ final class ConnectionTimestamps implements SendTimer {
       return length;
     }
     readTimestampNs = ReceiveClock.NO_TIMESTAMP;
-    discardSendTimestamps();
+    streamSocket.discardSendTimestamps(buffers.sendTimestampHeaders);
     // The channel distinguishes an empty socket from one that has ended.
     return channel.read(input);
   }
@@ -83,28 +78,14 @@ final class ConnectionTimestamps implements SendTimer {
     }
     isDatagramSent = false;
     sendStartTimeNs = REAL_TIME_CLOCK.nanoTime();
-    monotonicStartTimeNs = clock.nanoTime();
   }
 
   @Override
   public long stopSendTimer() {
     boolean isDatagram = isDatagramSent && datagramChannel != null && datagramChannel.isOpen();
     NativeSocket socket = isDatagram ? datagramSocket : streamSocket;
-    if (socket == null) {
-      return UNKNOWN_DELAY;
-    }
-    long delayNs = socket.readSendDelayNs(buffers.sendTimestampHeaders, sendStartTimeNs);
-    long elapsedNs = clock.nanoTime() - monotonicStartTimeNs;
-    return removeClockGain(delayNs, REAL_TIME_CLOCK.nanoTime() - sendStartTimeNs - elapsedNs);
-  }
-
-  /** Subtracts {@code gainNs}, by which a step or slew has advanced the real-time clock. */
-  static long removeClockGain(long delayNs, long gainNs) {
-    return Math.max(UNKNOWN_DELAY, delayNs - Math.max(0, gainNs));
-  }
-
-  /** A selector finds the socket ready until these are read. */
-  void discardSendTimestamps() {
-    streamSocket.discardSendTimestamps(buffers.sendTimestampHeaders);
+    return socket == null
+        ? UNKNOWN_DELAY
+        : socket.readSendDelayNs(buffers.sendTimestampHeaders, sendStartTimeNs);
   }
 }

@@ -146,9 +146,6 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
         readSocket();
       }
       if ((readyOperations & SelectionKey.OP_WRITE) != 0 && key.isValid()) {
-        if (timestamps != null && !shouldRead()) {
-          timestamps.discardSendTimestamps();
-        }
         writer.resumeWrites();
         writeQueues();
         updateInterest();
@@ -370,7 +367,7 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
             new TlsRecordCodec(engine, buffers, network.getScheduler().getQueuePool());
         codec = establishedCodec;
         if (network.getReceiveClock().isTimestamping()) {
-          timestamps = ConnectionTimestamps.tryEnable(channel, buffers, network.getClock());
+          timestamps = ConnectionTimestamps.tryEnable(channel, buffers);
         }
         handshakeDurationNs = network.getClock().nanoTime() - creationTimeNs;
         establishConnection(current.getPeerName(), security.isMutual(), acceptor);

@@ -10,9 +10,6 @@ public interface SendTimer {
   /** Starts the timer. */
   void startSendTimer();
 
-  /**
-   * Returns at most the time from the start until the next write reached the network device's
-   * queue.
-   */
+  /** Returns the time from the start until the next write reached the network device's queue. */
   long stopSendTimer();
 }

@@ -90,13 +90,8 @@ public final class Probe {
    * @param queueDelayNs the probe's time in the socket buffer, on the host's raw clock
    */
   public long computeArrivalTimeNs(long readTimeNs, long queueDelayNs) {
-    long arrivalTimeNs = readTimeNs - computeMinDurationNs(queueDelayNs);
+    long arrivalTimeNs = readTimeNs - queueDelayNs + queueDelayNs / RATE_ERROR_DIVISOR;
     return echoNs != NO_ECHO && arrivalTimeNs - echoNs >= heldNs ? arrivalTimeNs : readTimeNs;
-  }
-
-  /** Returns the least market time that passes in {@code rawDurationNs} of a host's raw clock. */
-  public static long computeMinDurationNs(long rawDurationNs) {
-    return rawDurationNs - rawDurationNs / RATE_ERROR_DIVISOR;
   }
 
   /** Returns the reading of the clock that stamps orders, in epoch nanoseconds. */
@@ -117,10 +112,6 @@ public final class Probe {
   /** Returns the last service timestamp that the sender received, or {@link #NO_ECHO}. */
   public long getEchoNs() {
     return echoNs;
-  }
-
-  public void setEchoNs(long echoNs) {
-    this.echoNs = echoNs;
   }
 
   /**

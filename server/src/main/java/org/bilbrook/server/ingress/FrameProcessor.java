@@ -134,7 +134,6 @@ final class FrameProcessor {
       clocks.discardStaleFit(marketTimeNs, marketBoundNs, marketClock.getUtcOffsetNs());
       clocks.advanceTo(marketTimeNs, marketBoundNs);
       session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
-      probe.setEchoNs(session.departures.findDepartureTimeNs(probe.getEchoNs()));
       long queueDelayNs = receiveTimeNs - network.getArrivalTimeNs(receiveTimeNs);
       session.estimator.addProbe(
           probe, probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs), marketBoundNs);

@@ -21,7 +21,6 @@ final class GatewaySession {
   final GatewayLimits limits;
   final GatewayClockEstimator estimator;
   final ClockRangeCheck rangeCheck = new ClockRangeCheck();
-  final ReplyDepartures departures = new ReplyDepartures();
   final GatewayWindow window;
   final SessionPace pace;
   final Handover handover;

@@ -21,7 +21,6 @@ import org.bilbrook.protocol.sbe.gateway.StoredOutcomesEncoder;
 import org.bilbrook.protocol.sbe.gateway.UseStreamEncoder;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
-import org.bilbrook.transport.SendTimer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and sends the messages from an ingress worker to its gateways. */
@@ -80,13 +79,8 @@ final class ReplyWriter {
     boolean isSeparate = session.unsentOutcomesLength > MAX_UNBIASED_LENGTH;
     // The status goes first, so that the gateway has the timestamp before it runs its listener.
     MutableDirectBuffer status = connection.claim(STATUS_LENGTH);
-    SendTimer timer = connection instanceof SendTimer sendTimer ? sendTimer : null;
-    long timestampNs = 0;
     if (status != null) {
-      timestampNs = encodeStatus(status, session);
-      if (timer != null) {
-        timer.startSendTimer();
-      }
+      encodeStatus(status, session);
       connection.commit(STATUS_LENGTH);
     }
     if (isSeparate) {
@@ -97,10 +91,6 @@ final class ReplyWriter {
     }
     sendReceipt(session);
     connection.flush();
-    long sendDelayNs = timer == null ? SendTimer.UNKNOWN_DELAY : timer.stopSendTimer();
-    if (sendDelayNs != SendTimer.UNKNOWN_DELAY) {
-      session.departures.recordReply(timestampNs, sendDelayNs);
-    }
     session.lastReplyTimeNs = nowNs;
   }
 
@@ -204,8 +194,7 @@ final class ReplyWriter {
     }
   }
 
-  /** Returns the timestamp in the status. */
-  private long encodeStatus(MutableDirectBuffer buffer, GatewaySession session) {
+  private void encodeStatus(MutableDirectBuffer buffer, GatewaySession session) {
     SessionPace pace = session.pace;
     if (session.isPublisher()) {
       pace.announcedIntervalNs = FramePacer.MAX_HEARTBEAT_INTERVAL_NS;
@@ -225,9 +214,7 @@ final class ReplyWriter {
         .datagramNumber(session.datagrams == null ? 0 : session.datagrams.lastNumber)
         .lostDatagramCount(session.datagrams == null ? 0 : session.datagrams.lostCount)
         .gatewaySequenceLimit(confirmationLimits.getSequenceLimit(session))
-        .unconfirmedAllowanceBytes(confirmationLimits.getAllowanceBytes(session));
-    long timestampNs = marketClock.getTimeNs();
-    statusEncoder.marketTimeNs(timestampNs);
-    return timestampNs;
+        .unconfirmedAllowanceBytes(confirmationLimits.getAllowanceBytes(session))
+        .marketTimeNs(marketClock.getTimeNs());
   }
 }
