@@ -62,8 +62,21 @@ Timestamps at the ingress alone doubled Python's bias. Our first guess was that 
 With cold caches the uplink took 32 to 47 µs. A gateway now reads the kernel's timestamp of each write, and understates the held time by the
 shortest recent delay. That lengthens both directions alike, needs no new field, and can only widen the causal bracket.
 
-On an almost idle ingress, TLS misses the target of 2 µs. The probable cause is that a reply is faster after a TLS read, which has warmed the
-same code. The corrections that the service applied differed by under 1 µs in every row, so only the midpoints show the bias.
+The corrections that the service applied differed by under 1 µs in every row, so only the midpoints show the bias.
+
+## The ingress's send delay
+
+We guessed that the remaining bias arose because a reply is faster after a TLS read, which has warmed the same code. The commit
+"Time the ingress's replies with packet timestamps" counts each echo from its packet's departure. Four alternating pairs of runs, on four CPUs
+of an overloaded host, in µs as above. The last three pairs used another estimator, which does not affect the midpoints:
+
+| Echo counts from | Java, TLS only | Java 17 | Python | Gain, seeds 21 and 22 |
+|---|---|---|---|---|
+| **The clock reading** | -3.6, 0.7, 0.0, -1.1 | 0.0, 0.9, 1.0, -0.2 | -2.4, 1.2, 1.5, 1.0 | 0.86, 0.70 |
+| The departure | -1.7, 0.8, 1.0, 1.2 | 0.9, 0.4, 0.9, 1.6 | -0.3, 1.3, 1.6, 2.2 | 0.82, 0.72 |
+
+Each variant exceeds 2 µs in one run of four, and the gain is the same. The departure costs a system call for each reply, so it was reverted.
+It may be worth measuring on a quiet host.
 
 The datagram copy of a busy gateway's follow-up frame existed only against the bias of TLS, and is removed.
 
@@ -72,6 +85,9 @@ The datagram copy of a busy gateway's follow-up frame existed only against the b
 A probe needs a frame, which costs a worker 9 to 15 µs; see frame-interval.md. A constant 1,000 a second from 600 gateways would take over five
 cores, and defeat the frame interval's response to overload. So the rate still falls with the load, to 50 a second. At long intervals the
 echo fell further, to the worker's fallback of 30 ms. It now has the same minimum while a gateway sends on time, for at most 17 more replies a second. The gain was not measured.
+
+On the scaled peak, with the one-filter estimator and seeds 31 and 32, 50 probes a second gained 0.86 and 0.78. The 80 to 115 a second that the
+controller chose gained 0.83 and 0.74. Threads stalled for most of each second, and one run at 50 flagged a good clock. Higher rates were not measured.
 
 ## CPU for each probe
 
