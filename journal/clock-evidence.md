@@ -35,7 +35,7 @@ because that segment was sent last. Admission and timeouts keep the time of the 
 | **At the gateways too** | 0.89, 0.88, 0.90 | 1.56, 1.51, 1.51 |
 
 An earlier run of the last row, with seed 2 and more stalls, gained 0.76. These runs preceded the load generator's use of the
-send timer, and the removal of the datagram copy.
+send timer, and kept the datagram copy.
 
 Java needs the socket's descriptor:
 
@@ -78,13 +78,13 @@ of an overloaded host, in µs as above. The last three pairs used another estima
 Each variant exceeds 2 µs in one run of four, and the gain is the same. The departure costs a system call for each reply, so it was reverted.
 It may be worth measuring on a quiet host.
 
-The datagram copy of a busy gateway's follow-up frame existed only against the bias of TLS, and is removed.
+The datagram copy of a busy gateway's follow-up frame exists only against the bias of TLS. The runs below were made without it.
 
 ## The probe rate
 
 A probe needs a frame, which costs a worker 9 to 15 µs; see frame-interval.md. A constant 1,000 a second from 600 gateways would take over five
 cores, and defeat the frame interval's response to overload. So the rate still falls with the load, to 50 a second. At long intervals the
-echo fell further, to the worker's fallback of 30 ms. It now has the same minimum while a gateway sends on time, for at most 17 more replies a second. The gain was not measured.
+echo falls further, to the worker's fallback of 30 ms.
 
 On the scaled peak, with the one-filter estimator and seeds 31 and 32, 50 probes a second gained 0.86 and 0.78. The 80 to 115 a second that the
 controller chose gained 0.83 and 0.74. Threads stalled for most of each second, and one run at 50 flagged a good clock. Higher rates were not measured.
