@@ -116,6 +116,10 @@ final class OrderAdmission {
       // They are raised to the watermark, which is still open. See journal/window-closing.md.
       long promisedNs = session.watermarkStampNs - session.estimator.getCorrectionNs();
       earliestTimeNs = Math.clamp(promisedNs, earliestTimeNs - maxWindowNs, earliestTimeNs);
+      // A backlog keeps old slots open, which must not admit an order to be raised without limit.
+      long maxRaiseNs = maxWindowNs + session.estimator.getJitterExtentNs();
+      earliestTimeNs =
+          Math.max(earliestTimeNs, Math.min(promisedNs, session.window.watermarkNs) - maxRaiseNs);
     }
     latestTimeNs = marketTimeNs + maxWindowNs;
     backlogStartNs = session.backlogStartNs;

@@ -65,6 +65,24 @@ class LateOrderTest {
     assertEquals(Map.of(backdatedOrder, RefusalReason.WINDOW_CLOSED), gateway.refusals);
   }
 
+  /** The paused worker reads the gateway's watermarks before it closes their slots. */
+  @Test
+  void refusesOrderMoreThanMaxWindowBelowOwnWatermarkInOpenSlot() {
+    SimulatedGateway gateway = fixture.logOn(0);
+    fixture.runMilliseconds(1000);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(40);
+
+    long lateOrder = gateway.submitOrder(-20 * MILLISECOND_NS);
+    long raisedOrder = gateway.submitOrder(-4 * MILLISECOND_NS);
+    fixture.runMilliseconds(2);
+    fixture.workerNetworks[0].setPaused(false);
+    fixture.drainAndVerify();
+
+    assertEquals(Map.of(lateOrder, RefusalReason.WINDOW_CLOSED), gateway.refusals);
+    assertTrue(gateway.sequencesByGatewaySequence.containsKey(raisedOrder));
+  }
+
   @Test
   void raisesStaleStampInFirstFrameOfSession() {
     HandoverSupport.startTrading(fixture, 2);
