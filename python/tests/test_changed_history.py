@@ -74,15 +74,24 @@ def test_feed_rejects_position_ahead_of_restored_log() -> None:
         read_delivery(None, POSITION._replace(epoch=4), BeyondEndError("batch 5"))
 
 
-def test_gateway_rejects_logon_that_skips_orders() -> None:
-    async def log_on_twice() -> None:
-        gateway = Gateway(mock.Mock(gateway_ids=[0]), 0)
-        gateway._accept_logon(next_sequence=5, first_unconfirmed=3, epoch=6)
-        gateway._accept_logon(next_sequence=5, first_unconfirmed=3, epoch=6)
-        with pytest.raises(ServiceError, match="expects order 6"):
-            gateway._accept_logon(next_sequence=6, first_unconfirmed=3, epoch=6)
+@pytest.mark.parametrize(
+    ("next_sequence", "epoch", "expected_error"),
+    [(6, 6, "expects order 6"), (2, 6, "expects order 2"), (5, 7, "epoch is 7, expected 6")],
+    ids=["skips_orders", "lost_orders", "changed_epoch"],
+)
+def test_gateway_rejects_logon_of_another_history(
+    next_sequence: int, epoch: int, expected_error: str
+) -> None:
+    """The gateway has the outcomes below 3, and its next order is 5."""
 
-    asyncio.run(log_on_twice())
+    async def log_on_repeatedly() -> None:
+        gateway = Gateway(mock.Mock(gateway_ids=[0]), 0)
+        for valid_sequence in (5, 3, 5):
+            gateway._accept_logon(valid_sequence, first_unconfirmed=3, epoch=6)
+        with pytest.raises(ServiceError, match=expected_error):
+            gateway._accept_logon(next_sequence, min(3, next_sequence), epoch)
+
+    asyncio.run(log_on_repeatedly())
 
 
 @pytest.mark.parametrize("is_restored_log_shorter", [False, True])

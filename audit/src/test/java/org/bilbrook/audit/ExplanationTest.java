@@ -23,9 +23,12 @@ class ExplanationTest {
     int raceCount = 0;
     int firstCount = 0;
     while (raceCount < 40_000) {
-      double trueGapNs = spreadNs * (random.nextDouble() - random.nextDouble(1));
-      double errorNs = 32_000 * (random.nextDouble() - random.nextDouble(1));
-      if (Math.abs(trueGapNs + errorNs - gapNs) < 250) {
+      double secondReactionNs = spreadNs * random.nextDouble();
+      double firstReactionNs = spreadNs * random.nextDouble();
+      double secondResidualNs = random.nextDouble(-16_000, 16_000);
+      double firstResidualNs = random.nextDouble(-16_000, 16_000);
+      double trueGapNs = secondReactionNs - firstReactionNs;
+      if (Math.abs(trueGapNs + secondResidualNs - firstResidualNs - gapNs) < 250) {
         raceCount++;
         firstCount += trueGapNs > 0 ? 1 : 0;
       }
