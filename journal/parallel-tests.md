@@ -80,8 +80,11 @@ them to the first compiler tier, with a stop-the-world collector, gained by itse
   modules' test jars.
 - On two CPUs of the loaded host, `BenchCommandTest.keepsEveryPromiseUnderEveryFault` failed once:
   trading stopped for good when one follower's disk was wiped, 4.6 seconds after another had restarted with an
-  old disk. Probably the first had not recovered yet, so that two of three replicas had lost their state.
-  The same run reported two `late_accepted` orders, 42 ms after its start. Neither cause is confirmed.
+  old disk. The guess that two of three replicas had lost their state was wrong: the log resumed in each of 385 simulated timings,
+  of which `SuccessiveDiskLossTest` keeps four. A repetition beside other load stopped in the same way, and its logs show that
+  no restarted replica had written a line when the benchmark gave up, 23 seconds after the last restart. The first start had taken 24 seconds
+  to that line. The replicas were thus still starting. The original run, which kept no logs, also reported
+  [two `late_accepted` orders](bug-unlimited-raise-to-watermark.md).
 - Under the same conditions, `PlantedBugTest.reportsEarlyKeysUnderWideClockBoundMissingReplayAndCrash` failed
   once: the report lacked the exit of the ingress that the test kills. The test found that process by the end of its
   command line, which the JDK truncates at 4,096 bytes, and this checkout had a longer path. It now reads `/proc`.
