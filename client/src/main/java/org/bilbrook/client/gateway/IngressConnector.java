@@ -102,6 +102,11 @@ final class IngressConnector {
   private long dueNs;
   private String lastFailure = "no connection attempt has ended";
 
+  /** Whether the active link's open logon follows an eviction at {@link #evictionTimeNs}. */
+  private boolean isLogonAfterEviction;
+
+  private long evictionTimeNs;
+
   private boolean isStandbyStarted;
   private long standbyStartNs;
 
@@ -183,6 +188,12 @@ final class IngressConnector {
     if (nowNs - dueNs < 0 || state == State.CLOSED) {
       return 0;
     }
+    // A worker that only hears the leader keeps sending statuses, but completes no logon.
+    if (isLogonAfterEviction
+        && nowNs - evictionTimeNs > active.getLogonReplyTimeoutNs()
+        && hasUsableStandby()) {
+      replaceActiveIngress("the evicted worker did not accept the logon");
+    }
     dueNs = nowNs + (hasSession() ? SILENCE_CHECK_INTERVAL_NS : CONNECT_CHECK_INTERVAL_NS);
     return (dialer.isDialing() ? dialer.doWork(active.isLogonSent(), nowNs) : active.doWork())
         + (hasLoggedOn ? maintainStandby(nowNs) + maintainCandidate(nowNs) : 0);
@@ -205,6 +216,7 @@ final class IngressConnector {
   }
 
   private void replaceActiveIngress(String reason) {
+    isLogonAfterEviction = false;
     state = State.CONNECTING;
     recordFailure(active, reason);
     if (hasUsableStandby()) {
@@ -437,6 +449,7 @@ final class IngressConnector {
         finishDialing();
       }
       hasLoggedOn = true;
+      isLogonAfterEviction = false;
       state = State.LOGGED_ON;
       // The status may have arrived while this link was the standby.
       forwardStatus();
@@ -481,6 +494,8 @@ final class IngressConnector {
       } else if (code == DisconnectCode.EVICTED && !standby.isLogonSent()) {
         // The worker runs again, and moving would overload the others.
         state = State.CONNECTING;
+        isLogonAfterEviction = true;
+        evictionTimeNs = clock.nanoTime();
         recordFailure(link, reason);
         sendLogon(link);
         listener.onSessionLost(lastFailure);

@@ -113,6 +113,10 @@ final class IngressLink implements ConnectionHandler {
     link.setIdleHandler(reason -> listener.onSilence(this, reason));
   }
 
+  long getLogonReplyTimeoutNs() {
+    return logonReplyTimeoutNs;
+  }
+
   int getEndpointIndex() {
     return endpointIndex;
   }
