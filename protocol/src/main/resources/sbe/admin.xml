@@ -37,4 +37,26 @@
     <field name="epoch" id="2" type="int64" description="As in RegistryUpdate"/>
     <data name="lineage" id="1" type="bytes" description="Only the last span if the connection's previous update had the same leadership"/>
   </sbe:message>
+
+  <sbe:message name="NodeAnnouncement" id="10" description="Node to every other replica: first, and in answer to each IdentityProbe">
+    <field name="processId" id="1" type="int64" description="Random"/>
+    <field name="probeNumber" id="2" type="int64" description="Of the probe that this answers, or 0"/>
+    <field name="basePort" id="3" type="uint16"/>
+    <field name="threadCount" id="4" type="uint16"/>
+    <data name="host" id="5" type="text"/>
+    <data name="zone" id="6" type="text"/>
+    <data name="parents" id="7" type="text" description="Names, separated by spaces"/>
+  </sbe:message>
+
+  <sbe:message name="IdentityProbe" id="11" description="Replica to node, every 500 ms and when the verdict may have changed">
+    <field name="probeNumber" id="1" type="int64"/>
+    <field name="verdict" id="2" type="uint8" description="0 pending, 1 admitted, 2 refused"/>
+    <field name="isLeader" id="3" type="uint8"/>
+    <data name="holderAddress" id="4" type="text" description="With a refusal, where the node's first process runs"/>
+  </sbe:message>
+
+  <sbe:message name="TopologyUpdate" id="12" description="Replica to node">
+    <field name="epoch" id="1" type="int64"/>
+    <data name="content" id="2" type="bytes" description="A committed TopologyDocument"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -74,4 +74,8 @@
   <sbe:message name="LineageRecord" id="71" sinceVersion="4" description="Only in a snapshot, after the last LeadershipRecord">
     <data name="lineage" id="1" type="bytes"/>
   </sbe:message>
+
+  <sbe:message name="TopologyRecord" id="80" sinceVersion="4" description="Replaces the topology">
+    <data name="document" id="1" type="bytes" description="TopologyDocument"/>
+  </sbe:message>
 </sbe:messageSchema>

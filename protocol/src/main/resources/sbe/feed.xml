@@ -118,6 +118,10 @@
     <data name="results" id="4" type="bytes" description="The batch's results that this session may read and its ciphertext lacks"/>
   </sbe:message>
 
+  <sbe:message name="Endpoints" id="16" description="Relay to participant: after the logon, and when the topology changes">
+    <data name="endpoints" id="1" type="text" description="Lines of node, zone, host and port"/>
+  </sbe:message>
+
   <sbe:message name="TreeKey" id="20" description="Down the tree after commit. In a reply to a FetchRequest, the ciphertexts follow it">
     <field name="epoch" id="1" type="int64"/>
     <field name="term" id="2" type="int64"/>

@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!--
-  The firm registry, which is the document of a ConfigurationRecord.
+  The firm registry, which is the document of a ConfigurationRecord, and the topology.
 
   Stored messages of every version must decode: add only new messages, or trailing fields with
   sinceVersion, and raise the version. The id equals that of admin.xml, but the versions are independent.
@@ -26,6 +26,25 @@
       <data name="tokenHash" id="7" type="text"/>
       <data name="previousTokenHash" id="11" type="text" sinceVersion="2"/>
       <data name="zone" id="12" type="text" sinceVersion="2"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="TopologyDocument" id="7" description="The document of a TopologyRecord">
+    <field name="topologyVersion" id="1" type="int64"/>
+    <group name="roles" id="2" description="Replica, ingress and relay, in this order">
+      <field name="nextId" id="1" type="int32"/>
+    </group>
+    <group name="members" id="3">
+      <field name="nodeId" id="1" type="int32"/>
+      <field name="role" id="2" type="uint8" description="An index of roles"/>
+      <field name="basePort" id="3" type="uint16"/>
+      <field name="threadCount" id="4" type="uint16"/>
+      <field name="isDrained" id="5" type="uint8"/>
+      <data name="name" id="6" type="text"/>
+      <data name="host" id="7" type="text"/>
+      <data name="zone" id="8" type="text"/>
+      <data name="parents" id="9" type="text" description="Names, separated by spaces"/>
+      <data name="configuredParents" id="10" type="text" description="The parents in the cluster file"/>
     </group>
   </sbe:message>
 </sbe:messageSchema>

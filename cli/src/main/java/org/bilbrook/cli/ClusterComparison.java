@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.bilbrook.server.node.admin.AdminClient.Reply;
 import org.bilbrook.server.node.admin.RegistrySubscriber;
+import org.bilbrook.server.node.admin.TopologyPublisher;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.replica.health.LeaderMonitor;
@@ -48,6 +49,21 @@ final class ClusterComparison {
         }
       }
     }
+  }
+
+  /** Describes each node of which a replica has recently refused a second process. */
+  static List<String> findIdentityConflicts(ClusterStatus status) {
+    return status.nodes().stream()
+        .flatMap(node -> node.details().path(TopologyPublisher.CONFLICTS_SECTION).valueStream())
+        .map(
+            conflict ->
+                "%s runs at %s, and a second process at %s was refused"
+                    .formatted(
+                        conflict.path("node").asText(),
+                        conflict.path("holder_address").asText(),
+                        conflict.path("refused_address").asText()))
+        .distinct()
+        .toList();
   }
 
   private static void addCondition(JsonNode status, String condition) {

@@ -1,17 +1,24 @@
 package org.bilbrook.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.bilbrook.server.node.TopologyService;
 import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.admin.AdminClient.Reply;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.setup.ClusterValues;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,9 +73,11 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private void printStatus(ClusterStatus status, List<String> differences) {
+    List<String> conflicts = ClusterComparison.findIdentityConflicts(status);
     if (isJson) {
       ObjectNode json = AdminJson.MAPPER.valueToTree(status);
       differences.forEach(json.putArray("configuration_differences")::add);
+      conflicts.forEach(json.putArray("identity_conflicts")::add);
       System.out.println(json.toPrettyString());
       return;
     }
@@ -76,6 +85,7 @@ final class StatusCommand implements Callable<Integer> {
     if (listsGateways) {
       System.out.print("\n" + status.formatAllGateways());
     }
+    conflicts.forEach(conflict -> System.out.println("Duplicate identity: " + conflict + "."));
     if (!differences.isEmpty()) {
       System.out.println("Some nodes started with another cluster file:");
       differences.forEach(difference -> System.out.println("  " + difference));
@@ -87,8 +97,38 @@ final class StatusCommand implements Callable<Integer> {
     List<NodeConfig> nodes = new ArrayList<>(cluster.getNodes());
     excludedNames.forEach(name -> nodes.remove(cluster.getNode(name)));
     var statuses = client.callNodes(nodes, NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
+    retryMovedNodes(client, statuses);
     ClusterComparison.addReachabilityConditions(statuses);
     return ClusterStatus.summarizeCluster(cluster.getName(), statuses);
+  }
+
+  /** Asks each node that has not replied at its address in the logged topology, if that differs. */
+  private static void retryMovedNodes(AdminClient client, Map<NodeConfig, Reply> statuses)
+      throws IOException {
+    JsonNode members =
+        statuses.values().stream()
+            .map(Reply::result)
+            .filter(Objects::nonNull)
+            .map(status -> status.path(TopologyService.STATUS_SECTION))
+            .max(Comparator.comparingLong(topology -> topology.path("version").asLong()))
+            .orElse(MissingNode.getInstance())
+            .path("members");
+    for (JsonNode json : members) {
+      Member member = AdminJson.MAPPER.treeToValue(json, Member.class);
+      NodeConfig listed = client.getCluster().findNode(member.name());
+      Reply reply = statuses.get(listed);
+      NodeConfig moved = member.toConfig(client.getCluster());
+      if (listed != null
+          && reply != null
+          && reply.result() == null
+          && !(moved.host().equals(listed.host()) && moved.ports().equals(listed.ports()))) {
+        statuses.put(
+            listed,
+            client
+                .callNodes(List.of(moved), NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT)
+                .get(moved));
+      }
+    }
   }
 
   private static List<String> fetchDifferences(AdminClient client, ClusterStatus status)

@@ -31,7 +31,11 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   private final ConnectionHandler handler;
   private final TimeoutClock timeoutClock;
   private final ConnectionHandler eventForwarder = new EventForwarder();
+  private InetSocketAddress configuredAddress;
+
+  /** The target of the latest attempt. */
   private InetSocketAddress address;
+
   private Security security;
   private long minRetryDelayNs = DEFAULT_MIN_RETRY_DELAY_NS;
   private long maxRetryDelayNs = DEFAULT_MAX_RETRY_DELAY_NS;
@@ -56,6 +60,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   public ReconnectingLink(
       Network network, InetSocketAddress address, Security security, ConnectionHandler handler) {
     this.network = network;
+    configuredAddress = address;
     this.address = address;
     this.security = security;
     this.handler = handler;
@@ -113,6 +118,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
 
   /** Changes the target of later attempts, for failover. The current connection stays open. */
   public void setEndpoint(InetSocketAddress address, Security security) {
+    configuredAddress = address;
     this.address = address;
     this.security = security;
   }
@@ -161,9 +167,12 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     long nowNs = network.getClock().nanoTime();
     long elapsedNs = nowNs - lastEventTimeNs;
     if (connection == null) {
-      if (elapsedNs < retryDelayNs) {
+      InetSocketAddress target =
+          elapsedNs < retryDelayNs ? null : security.locatePeer(configuredAddress, failureCount);
+      if (target == null) {
         return 0;
       }
+      address = target;
       recordEvent(nowNs);
       connection = network.connect(address, security, eventForwarder);
       return 1;

@@ -1,5 +1,6 @@
 package org.bilbrook.transport;
 
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -48,6 +49,13 @@ public final class Security {
    */
   public static Security forClient(TlsMaterial material, String expectedPeerName) {
     return new Security(material, expectedPeerName, false);
+  }
+
+  /** Applies the material's {@link PeerLocator} to the expected peer. */
+  public @Nullable InetSocketAddress locatePeer(InetSocketAddress address, int failureCount) {
+    return material == null || expectedPeerName == null
+        ? address
+        : material.getLocator().locatePeer(expectedPeerName, address, failureCount);
   }
 
   @Nullable String getExpectedPeerName() {

@@ -39,8 +39,15 @@ public final class TlsMaterial {
   private final SSLContext context;
   private final @Nullable String name;
   private final MembershipClaims claims;
+  private final PeerLocator locator;
 
-  private TlsMaterial(SSLContext context, @Nullable String name, MembershipClaims claims) {
+  private TlsMaterial(SSLContext context, @Nullable String name) {
+    this(context, name, MembershipClaims.NONE, PeerLocator.FIXED);
+  }
+
+  private TlsMaterial(
+      SSLContext context, @Nullable String name, MembershipClaims claims, PeerLocator locator) {
+    this.locator = locator;
     this.context = context;
     this.name = name;
     this.claims = claims;
@@ -49,8 +56,7 @@ public final class TlsMaterial {
   /** Creates material that verifies servers and has no identity, as a firm's client does. */
   public static TlsMaterial fromPem(String caCertificatePem) {
     try {
-      return new TlsMaterial(
-          createContext(caCertificatePem, new KeyManager[0]), null, MembershipClaims.NONE);
+      return new TlsMaterial(createContext(caCertificatePem, new KeyManager[0]), null);
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException("invalid CA certificate: " + e.getMessage(), e);
     }
@@ -67,9 +73,7 @@ public final class TlsMaterial {
       var factory = KeyManagerFactory.getInstance("SunX509");
       factory.init(keyStore, KEY_STORE_PASSWORD);
       return new TlsMaterial(
-          createContext(caCertificatePem, factory.getKeyManagers()),
-          getCommonName(chain[0]),
-          MembershipClaims.NONE);
+          createContext(caCertificatePem, factory.getKeyManagers()), getCommonName(chain[0]));
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException("invalid TLS material: " + e.getMessage(), e);
     }
@@ -86,7 +90,12 @@ public final class TlsMaterial {
 
   /** Returns a copy whose handshakes with other nodes offer and check {@code newClaims}. */
   public TlsMaterial withClaims(MembershipClaims newClaims) {
-    return new TlsMaterial(context, name, newClaims);
+    return new TlsMaterial(context, name, newClaims, locator);
+  }
+
+  /** Returns a copy whose outbound links find their peers through {@code newLocator}. */
+  public TlsMaterial withLocator(PeerLocator newLocator) {
+    return new TlsMaterial(context, name, claims, newLocator);
   }
 
   /** Returns the common name of this process's certificate, or null without an identity. */
@@ -97,6 +106,10 @@ public final class TlsMaterial {
   /** Returns the context, for servers outside this transport such as an HTTPS endpoint. */
   public SSLContext getContext() {
     return context;
+  }
+
+  PeerLocator getLocator() {
+    return locator;
   }
 
   MembershipClaims getClaims() {

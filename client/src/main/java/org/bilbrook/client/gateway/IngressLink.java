@@ -13,6 +13,7 @@ import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.sbe.gateway.DisconnectDecoder;
+import org.bilbrook.protocol.sbe.gateway.EndpointsDecoder;
 import org.bilbrook.protocol.sbe.gateway.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.LogonEncoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
@@ -292,6 +293,7 @@ final class IngressLink implements ConnectionHandler {
           listener.onReceipt(
               GatewayMessages.readText(
                   buffer, GatewayMessages.getBodyOffset(buffer, offset), offset + length));
+      case EndpointsDecoder.TEMPLATE_ID -> {}
       case MoveDecoder.TEMPLATE_ID -> listener.onMove(this);
       case DisconnectDecoder.TEMPLATE_ID, SessionClosedDecoder.TEMPLATE_ID ->
           readDisconnect(

@@ -1,5 +1,7 @@
 package org.bilbrook.log.history;
 
+import java.net.InetSocketAddress;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.transport.Connection;
@@ -14,6 +16,9 @@ final class HistoryLink implements ConnectionHandler {
   private final LogMembership.Member peer;
   private final Security security;
   private @Nullable Connection connection;
+
+  /** The attempts since a connection was last established. */
+  private int attemptCount;
 
   /** Null unless a reply is outstanding. */
   private @Nullable ConnectionHandler requester;
@@ -31,7 +36,10 @@ final class HistoryLink implements ConnectionHandler {
   /** Sends a request; {@code handler} gets its one reply or the close of the connection. */
   void sendRequest(ConnectionHandler handler, DirectBuffer buffer, int length) {
     if (connection == null || connection.isClosed()) {
-      connection = network.connect(peer.historyAddress(), security, this);
+      InetSocketAddress address = security.locatePeer(peer.historyAddress(), attemptCount++);
+      connection =
+          network.connect(
+              Objects.requireNonNullElse(address, peer.historyAddress()), security, this);
     }
     requester = handler;
     connection.send(buffer, 0, length);
@@ -45,6 +53,11 @@ final class HistoryLink implements ConnectionHandler {
       connection = null;
     }
     requester = null;
+  }
+
+  @Override
+  public void onConnected(Connection established) {
+    attemptCount = 0;
   }
 
   @Override

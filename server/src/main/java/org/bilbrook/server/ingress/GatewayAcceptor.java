@@ -43,6 +43,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final LoadShedder shedder;
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
+  private final EndpointPublisher endpoints;
   private boolean hasLeader;
   private boolean hasNewConnection;
   private @Nullable String unavailableReason = "the ingress is starting";
@@ -65,6 +66,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     this.shedder = shedder;
     this.replies = replies;
     this.monitor = monitor;
+    endpoints = new EndpointPublisher(config.topology());
     sessions.setDetachListener(this::awaitNextLogon);
   }
 
@@ -85,6 +87,10 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       return LogonState.CLOSED;
     }
     return isBusy ? LogonState.BUSY : LogonState.OPEN;
+  }
+
+  void sendEndpointChanges(long nowNs) {
+    endpoints.sendChanges(nowNs);
   }
 
   /** Closes the connections that have not logged on in time. */
@@ -222,6 +228,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       return null;
     }
     anonymousSinceNs.remove(connection);
+    endpoints.addConnection(connection, identity.gatewayId());
     return firm;
   }
 

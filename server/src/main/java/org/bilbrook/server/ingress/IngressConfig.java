@@ -7,13 +7,15 @@ import java.util.random.RandomGenerator;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Security;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an {@link IngressWorker} needs besides its network.
  *
- * @param sourceId unique among the cluster's ingress workers, and stable across restarts
+ * @param sourceId from the cluster file; the replicas derive the permanent id from it
  * @param workerCount number of workers of this node, which share its memory
  * @param firmAddress where gateways connect
  * @param random supplies the incarnation and the session identifiers, so it must not repeat the
@@ -30,12 +32,15 @@ public record IngressConfig(
     MarketClock marketClock,
     Supplier<FirmRegistry> firmRegistry,
     RandomGenerator random,
-    ReceiptIssuer receipts) {
+    ReceiptIssuer receipts,
+    @Nullable LiveTopology topology) {
 
   /** The sequencer port of one replica. */
   public record Replica(InetSocketAddress address, Security security) {}
 
-  /** Configures a worker that issues no receipts. */
+  /**
+   * Configures a worker outside a cluster, which issues no receipts and advertises no endpoints.
+   */
   public IngressConfig(
       int sourceId,
       int workerCount,
@@ -58,7 +63,8 @@ public record IngressConfig(
         marketClock,
         firmRegistry,
         random,
-        new ReceiptIssuer(new WitnessStore(), null));
+        new ReceiptIssuer(new WitnessStore(), null),
+        null);
   }
 
   /** Copies {@code replicas}. */

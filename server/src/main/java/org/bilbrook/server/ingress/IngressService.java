@@ -88,7 +88,8 @@ public final class IngressService {
         context.getMarketClock(),
         context.getFirmRegistry(),
         context.createRandom(),
-        receipts);
+        receipts,
+        context.getTopology());
   }
 
   private static void addMetrics(NodeMetrics registry, IngressWorker worker, String workerLabel) {

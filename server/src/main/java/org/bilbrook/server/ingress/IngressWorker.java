@@ -263,6 +263,7 @@ public final class IngressWorker implements Agent {
       standbys.applyRegistry(registry);
       confirmationLimits.applyRegistry(registry);
     }
+    acceptor.sendEndpointChanges(nowNs);
     String unavailableReason = findUnavailableReason(nowNs);
     if (unavailableReason != null) {
       sessions.disconnectAll(DisconnectCode.UNAVAILABLE, unavailableReason, nowNs);

@@ -2,9 +2,9 @@ package org.bilbrook.server.node;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Objects;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.admin.AdminAcceptor;
 import org.bilbrook.server.node.admin.CertificateStore;
@@ -18,6 +18,7 @@ import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.witness.WitnessFile;
+import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
@@ -38,7 +39,8 @@ public final class ControlService {
     RegistryHolder registry = runtime.getFirmRegistry();
     Network network = runtime.createNetwork();
     runtime.getDispatcher().setWakeup(network::wakeup);
-    RegistryPublisher publisher = null;
+    var topologyService = TopologyService.create(runtime, network, store);
+    ConnectionHandler nodeHandler = null;
     Agent registryAgent;
     if (store == null) {
       RegistrySubscriber subscriber = createSubscriber(runtime, network, registry);
@@ -46,7 +48,10 @@ public final class ControlService {
       runtime.addStatus(RegistrySubscriber.STATUS_SECTION, subscriber::getUnreachableReplicas);
       runtime.addReadinessCheck("firm registry is loaded", () -> registry.get().isLoaded());
     } else {
-      publisher = new RegistryPublisher(store, registry, network.getClock());
+      var publisher = new RegistryPublisher(store, registry, network.getClock());
+      nodeHandler =
+          AdminAcceptor.createNodeHandler(
+              publisher, Objects.requireNonNull(topologyService.publisher()));
       registryAgent = publisher;
       RegistryCommands.addCommands(runtime.getDispatcher(), store, runtime.getMarketClock());
     }
@@ -54,14 +59,13 @@ public final class ControlService {
     runtime.addAdminCommand(NodeHealth.COMMAND, _ -> getHealth(runtime, store));
     runtime.addAdminCommand(NodeHealth.STATUS_COMMAND, _ -> runtime.collectStatus());
 
-    Set<String> nodeNames =
-        runtime.getCluster().getNodes().stream().map(NodeConfig::name).collect(Collectors.toSet());
     network.listen(
         node.getBindAddress(node.ports().getAdminPort()),
         Security.forMutualServer(runtime.getTlsMaterial()),
-        new AdminAcceptor(runtime.getDispatcher(), publisher, nodeNames));
-    runtime.startEventLoop(
-        "control", network, IdlePolicy.BLOCKING, List.of(runtime.getDispatcher(), registryAgent));
+        new AdminAcceptor(runtime.getDispatcher(), nodeHandler, runtime.getTopology()));
+    List<Agent> agents = new ArrayList<>(List.of(runtime.getDispatcher(), registryAgent));
+    agents.addAll(topologyService.getAgents());
+    runtime.startEventLoop("control", network, IdlePolicy.BLOCKING, agents);
 
     Instant expiryTime = new CertificateStore(runtime.getCluster()).readExpiryTime(node.name());
     runtime.addReadinessCheck(

@@ -14,6 +14,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
@@ -23,7 +24,11 @@ import org.bilbrook.transport.TlsMaterial;
 
 /** What the node process offers to the wiring class of each service. Thread-safe. */
 public interface NodeContext {
+  /** Returns the cluster file as it was at the start. */
   ClusterConfig getCluster();
+
+  /** Returns the current members, which replace those of the cluster file. */
+  LiveTopology getTopology();
 
   /** Returns this node's entry in the cluster file. */
   NodeConfig getNode();

@@ -44,6 +44,7 @@ import org.bilbrook.server.node.config.CpuLists;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
@@ -72,6 +73,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
 
   private final ClusterConfig cluster;
   private final NodeConfig node;
+  private final LiveTopology topology;
   private final boolean isCreatingCluster;
   private final Supplier<Network> networkFactory;
   private final BiConsumer<String, Throwable> failureHandler;
@@ -111,10 +113,13 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
     this.isCreatingCluster = isCreatingCluster;
     this.networkFactory = networkFactory;
     this.failureHandler = failureHandler;
+    topology = new LiveTopology(cluster);
+    topology.setIdentityUnchecked(true);
     this.tlsMaterial =
         new CertificateStore(cluster)
             .loadMaterial(node.name())
-            .withClaims(ClusterClaims.createClaims(cluster, node));
+            .withClaims(ClusterClaims.createClaims(cluster))
+            .withLocator(topology::locateForService);
     var adminExecutor =
         new ThreadPoolExecutor(
             0,
@@ -143,6 +148,11 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   @Override
   public ClusterConfig getCluster() {
     return cluster;
+  }
+
+  @Override
+  public LiveTopology getTopology() {
+    return topology;
   }
 
   @Override

@@ -88,6 +88,14 @@ final class ParentLink implements ConnectionHandler {
     return nowNs - leaderContactTimeNs < LeaderTracker.LEADER_TIMEOUT_NS;
   }
 
+  boolean hasSubscription(String parentName, int mask) {
+    return name.equals(parentName) && stripeMask == mask;
+  }
+
+  void close() {
+    link.close();
+  }
+
   /** Reconnects and applies the timeouts. */
   void maintainLink() {
     link.doWork();

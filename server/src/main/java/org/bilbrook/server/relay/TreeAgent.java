@@ -19,6 +19,7 @@ import org.bilbrook.protocol.sbe.feed.TreeHeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.protocol.sbe.feed.ZoneDelaysDecoder;
 import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.release.ChildRelays;
@@ -78,6 +79,9 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   private final ReportWriter reports;
   private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
 
+  private final int dataStripeCount;
+  private ClusterConfig followedCluster;
+  private boolean isRoot;
   private long lastKeyBatchNumber;
   private long observedCommitIndex;
   private boolean isExcluded;
@@ -100,10 +104,9 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     this.workers = workers;
     this.spoolAllocator = spoolAllocator;
     var layout = new StripeLayout(node.cluster());
-    for (NodeConfig parent : layout.getParents(node.config())) {
-      parents.add(new ParentLink(node, parent, layout.getStripeMask(node.config(), parent), this));
-    }
-    Collections.rotate(parents, node.cluster().getRoleIndex(node.config()));
+    dataStripeCount = layout.getDataStripeCount();
+    followedCluster = node.cluster();
+    updateParents(followedCluster);
     NodePorts ports = node.config().ports();
     children =
         workers.isEmpty()
@@ -131,6 +134,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     long nowNs = node.getMonotonicTimeNs();
     if (nowNs - nextLinkTimerTimeNs >= 0) {
       nextLinkTimerTimeNs = nowNs + LINK_TIMER_INTERVAL_NS;
+      followTopology();
       parents.forEach(ParentLink::maintainLink);
     }
     if (nowNs - nextReportTimeNs >= 0) {
@@ -173,6 +177,41 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     } else if (stripe.epoch() == leader.getEpoch()) {
       assembler.addStripe(stripe, codec.getBodyOffset(), codec.getBodyLength());
     }
+  }
+
+  /** The number of stripes, and whether this relay is an edge, change only with a restart. */
+  private void followTopology() {
+    ClusterConfig cluster = node.topology().getCluster();
+    if (cluster.equals(followedCluster)) {
+      return;
+    }
+    followedCluster = cluster;
+    NodeConfig config = cluster.findNode(node.config().name());
+    if (config != null
+        && cluster.getEdgeRelays().contains(config) == (children == null)
+        && new StripeLayout(cluster).getDataStripeCount() == dataStripeCount) {
+      updateParents(cluster);
+    }
+  }
+
+  /** Keeps each link whose parent and stripes are unchanged. */
+  private void updateParents(ClusterConfig cluster) {
+    NodeConfig config = cluster.getNode(node.config().name());
+    var layout = new StripeLayout(cluster);
+    List<ParentLink> previousLinks = new ArrayList<>(parents);
+    parents.clear();
+    for (NodeConfig parent : layout.getParents(config)) {
+      int stripeMask = layout.getStripeMask(config, parent);
+      parents.add(
+          previousLinks.stream()
+              .filter(link -> link.hasSubscription(parent.name(), stripeMask))
+              .findAny()
+              .orElseGet(() -> new ParentLink(node, parent, stripeMask, this)));
+    }
+    previousLinks.removeAll(parents);
+    previousLinks.forEach(ParentLink::close);
+    Collections.rotate(parents, cluster.getRoleIndex(config));
+    isRoot = config.parents().isEmpty();
   }
 
   private boolean acceptKey(TreeKeyDecoder key) {
@@ -340,7 +379,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     ParentLink slowest =
         Collections.min(parents, Comparator.comparingLong(ParentLink::getLastStripeBatchNumber));
     boolean isSlow =
-        !node.config().parents().isEmpty()
+        !isRoot
             && slowest.getLastStripeBatchNumber()
                 < spool.getLastKeyBatchNumber() - SLOW_PARENT_BATCH_COUNT;
     return isSlow ? slowest.getName() : "";
@@ -348,7 +387,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
 
   /** A root relay reports to every replica, so that a new leader already knows the tree. */
   private void sendReport(DirectBuffer report, int length) {
-    int pathCount = node.config().parents().isEmpty() ? parents.size() : REPORT_PATH_COUNT;
+    int pathCount = isRoot ? parents.size() : REPORT_PATH_COUNT;
     long nowNs = node.getMonotonicTimeNs();
     for (int index = 0; index < parents.size() && pathCount > 0; index++) {
       ParentLink parent = parents.get(index);

@@ -20,6 +20,7 @@ import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordEncoder;
 import org.bilbrook.protocol.sbe.control.RestorePointRecordEncoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
 import org.bilbrook.protocol.sbe.control.StampExtensionRecordEncoder;
+import org.bilbrook.protocol.sbe.control.TopologyRecordEncoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordEncoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.witness.Lineage;
@@ -133,6 +134,21 @@ final class ControlWriter {
         .version(document.version())
         .putDocument(document.content(), 0, document.content().length);
     finishRecord(encoder.limit());
+  }
+
+  /** Writes nothing, and returns false, if the entry has no space for {@code document}. */
+  boolean tryWriteTopology(byte[] document) {
+    if (limit + CONTEXT_HEADERS_LENGTH + document.length > Limits.MAX_ENTRY_LENGTH) {
+      return false;
+    }
+    writeTopology(document);
+    return true;
+  }
+
+  void writeTopology(byte[] document) {
+    var encoder =
+        new TopologyRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    finishRecord(encoder.putDocument(document, 0, document.length).limit());
   }
 
   /** Writes nothing, and returns false, if the entry has no space for {@code context}. */

@@ -84,7 +84,10 @@ final class EntryWriter {
 
   /** Writes the last section, and returns whether the entry has any content. */
   boolean writeControlRecords(
-      HaltSwitch halt, ClockHistories histories, @Nullable Document document) {
+      HaltSwitch halt,
+      ClockHistories histories,
+      @Nullable Document document,
+      TopologyLog topology) {
     control.startAt(controlOffset);
     if (!hasFinishedEntry) {
       control.writeLeadership(identity);
@@ -96,6 +99,7 @@ final class EntryWriter {
     if (document != null) {
       control.writeConfiguration(document);
     }
+    topology.writeChanges(control);
     SegmentContext context = state.getUnloggedContext();
     if (context != null && !context.equals(writtenContext) && control.tryWriteContext(context)) {
       writtenContext = context;

@@ -47,6 +47,7 @@ final class Leadership {
   private final ProposalTracker proposals;
   private final DocumentChanger documents;
   private final HaltSwitch halt;
+  private final TopologyLog topology;
   private PublishableModel model;
   private int entryLength;
   private long dispatchedBatchNumber = -1;
@@ -66,12 +67,14 @@ final class Leadership {
       ReplicatedState state,
       Sequencer.Services services,
       ModelUpdater models,
+      TopologyLog topology,
       SequencerCounters counters,
       MutableDirectBuffer entryBuffer,
       long nowNs) {
     this.term = term;
     this.services = services;
     this.models = models;
+    this.topology = topology;
     fits = new MarketFitUpdater(services, state);
     histories = new ClockHistories(state.copyClockHistories());
     models.setHistoryLookup(histories::getHistory);
@@ -276,7 +279,8 @@ final class Leadership {
       isMergeDue = wasBatchFull;
       sources.updateFlowControl();
     }
-    if (writer.writeControlRecords(halt, histories, document) || proposals.hasReleaseActions()) {
+    if (writer.writeControlRecords(halt, histories, document, topology)
+        || proposals.hasReleaseActions()) {
       MarketClock clock = services.marketClock();
       entryLength = writer.finishEntry(clock.getTimeNs(), clock.getUtcOffsetNs());
       allSources.forEach(source -> proposals.addReleaseAction(createProgressReport(source)));

@@ -1,14 +1,12 @@
 package org.bilbrook.server.replica;
 
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.server.node.NodeContext;
@@ -77,7 +75,8 @@ public final class ReplicaService {
                 modelExecutor,
                 orderingExecutor,
                 context.createRandom()),
-            outcomeQueries);
+            outcomeQueries,
+            context.getTopology());
     listenForSources(context, network, sequencer);
     context.getPeerTable().addConnectionCheck(sequencer::isIngressConnected);
     context.startEventLoop("sequencer", network, IdlePolicy.LOW_LATENCY, List.of(sequencer));
@@ -108,16 +107,12 @@ public final class ReplicaService {
   }
 
   private static void listenForSources(NodeContext context, Network network, Sequencer sequencer) {
-    Set<String> ingressNames =
-        context.getCluster().getNodes(NodeRole.INGRESS).stream()
-            .map(NodeConfig::name)
-            .collect(Collectors.toSet());
     NodeConfig node = context.getNode();
     network.listen(
         node.getBindAddress(node.ports().getSequencerPort()),
         Security.forMutualServer(context.getTlsMaterial()),
         connection -> {
-          if (!ingressNames.contains(connection.getPeerName())) {
+          if (!context.getTopology().get().hasMember(connection.getPeerName(), NodeRole.INGRESS)) {
             connection.close("peer " + connection.getPeerName() + " is not an ingress");
           }
           return sequencer.acceptSource(connection);

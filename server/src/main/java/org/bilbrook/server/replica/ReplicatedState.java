@@ -29,9 +29,12 @@ import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordDecoder;
 import org.bilbrook.protocol.sbe.control.RestorePointRecordDecoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
 import org.bilbrook.protocol.sbe.control.StampExtensionRecordDecoder;
+import org.bilbrook.protocol.sbe.control.TopologyRecordDecoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.admin.RegistryCodec;
+import org.bilbrook.server.node.topology.Topology;
+import org.bilbrook.server.node.topology.TopologyCodec;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.LineageCodec;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +78,7 @@ final class ReplicatedState {
   private TradingDecision tradingDecision = TradingDecision.NONE;
   private RestorePoint restorePoint = RestorePoint.NONE;
   private Document document = Document.EMPTY;
+  private Topology topology = Topology.EMPTY;
 
   ReplicatedState() {
     Arrays.fill(sessions, Session.NONE);
@@ -135,6 +139,9 @@ final class ReplicatedState {
     control.writeLeadership(lastLeadership);
     control.writeLineage(lineage);
     control.writeConfiguration(document);
+    if (topology.version() > 0) {
+      control.writeTopology(TopologyCodec.encodeTopology(topology));
+    }
     int entryLength = control.getLimit();
     EntryView.writeHeader(
         entry,
@@ -264,6 +271,11 @@ final class ReplicatedState {
     return document;
   }
 
+  /** Returns the logged topology, whose version is 0 if the log has none. */
+  Topology getTopology() {
+    return topology;
+  }
+
   Session[] copySessions() {
     return sessions.clone();
   }
@@ -351,6 +363,12 @@ final class ReplicatedState {
           document = new Document(decoder.version(), content);
           outcomes.applyRegistry(RegistryCodec.decodeRegistry(document));
         }
+      }
+      case TopologyRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new TopologyRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
+        decoder.getDocument(content, 0, content.length);
+        topology = TopologyCodec.decodeTopology(content);
       }
       case ModelRecordDecoder.TEMPLATE_ID -> {
         long version =

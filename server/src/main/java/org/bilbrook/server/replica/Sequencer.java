@@ -34,6 +34,7 @@ import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.transport.Connection;
@@ -79,6 +80,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private final OutcomeQueryChannel outcomeQueries;
   private final SequencerCounters counters = new SequencerCounters();
   private final ModelUpdater models;
+  private final TopologyLog topology;
   private final UnsafeBuffer entryBuffer = new UnsafeBuffer(new byte[Limits.MAX_ENTRY_LENGTH]);
   private final EntryView entry = new EntryView();
   private final List<SourceHandler> handlers = new ArrayList<>();
@@ -104,12 +106,14 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private volatile History history = History.UNKNOWN;
   private volatile boolean isLeader;
 
-  /** Creates a sequencer whose log serves no outcome queries, as in a warm-up. */
+  /** Creates a sequencer outside a cluster, as in a warm-up. */
   public Sequencer(Services services) {
-    this(services, new OutcomeQueryChannel());
+    this(services, new OutcomeQueryChannel(), null);
   }
 
-  public Sequencer(Services services, OutcomeQueryChannel outcomeQueries) {
+  public Sequencer(
+      Services services, OutcomeQueryChannel outcomeQueries, @Nullable LiveTopology liveTopology) {
+    topology = new TopologyLog(liveTopology);
     this.outcomeQueries = outcomeQueries;
     this.services = services;
     rollbackDetector = new RollbackDetector(services.log());
@@ -136,6 +140,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     if (request != null) {
       request.run();
     }
+    topology.pollChange(leadership != null);
     Leadership current = leadership;
     if (current != null) {
       limitRestorePoint(current.getHaltSwitch());
@@ -186,10 +191,12 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     services.distributor().onLeadershipGained(term, state.getNextBatchNumber() - 1);
     models.onLeadershipGained();
     leadership =
-        new Leadership(term, identity, state, services, models, counters, entryBuffer, nowNs);
+        new Leadership(
+            term, identity, state, services, models, topology, counters, entryBuffer, nowNs);
     rollbackDetector.resetProcessedReports();
     limitRestorePoint(leadership.getHaltSwitch());
     publishState();
+    topology.onLeadershipGained();
     isLeader = true;
     counters.leadershipCount.incrementAndGet();
     sendHeartbeats(nowNs);
@@ -201,6 +208,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       LOG.info("No longer leading term {}", leadership.getTerm());
       isLeader = false;
       leadership.close();
+      topology.onLeadershipLost();
       leadership = null;
       leaderCommit = null;
       services.distributor().onLeadershipLost();
@@ -342,6 +350,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
             ? RestorePoint.findCurrent(state, services.log())
             : leadership.getHaltSwitch().getRestorePoint());
     long epoch = getPublicEpoch();
+    if (topology.publishTopology(epoch, state.getTopology())) {
+      handlers.forEach(SourceHandler::checkSourceId);
+    }
     boolean isConfirmed = cause != HaltCause.RESTORE;
     if (history.epoch() != epoch || history.isConfirmed() != isConfirmed) {
       history = new History(epoch, isConfirmed);
@@ -404,9 +415,15 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       header.wrap(buffer, offset);
       if (templateId == SourceHeartbeatDecoder.TEMPLATE_ID) {
         var heartbeat = new SourceHeartbeatDecoder().wrapAndApplyHeader(buffer, offset, header);
-        link.setSourceId(heartbeat.sourceId());
+        int sourceId = topology.resolveSourceId(connection.getPeerName(), heartbeat.sourceId());
+        if (sourceId == SourceLink.UNKNOWN_SOURCE_ID) {
+          connection.close(
+              "peer " + connection.getPeerName() + " is not an ingress of the topology");
+          return;
+        }
+        link.setSourceId(sourceId);
         link.setDraining(heartbeat.isDraining() == Flag.YES);
-        connectedSourceIds.add(heartbeat.sourceId());
+        connectedSourceIds.add(sourceId);
         recordObservedCommit(heartbeat);
       } else if (link.getSourceId() == SourceLink.UNKNOWN_SOURCE_ID) {
         throw new FormatException("the first message of a source must be SourceHeartbeat");
@@ -428,6 +445,15 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       handlers.remove(this);
       setResponsive(false);
       LOG.info("Ingress worker {} disconnected: {}", link.getSourceId(), reason);
+    }
+
+    /** Closes a link whose ingress has left, or whose id came from an outdated cluster file. */
+    void checkSourceId() {
+      int sourceId = link.getSourceId();
+      if (sourceId != SourceLink.UNKNOWN_SOURCE_ID
+          && sourceId != topology.resolveSourceId(link.getConnection().getPeerName(), sourceId)) {
+        link.getConnection().close("the topology has changed the id of source " + sourceId);
+      }
     }
 
     void advanceSilenceTimer() {

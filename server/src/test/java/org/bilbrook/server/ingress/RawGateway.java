@@ -125,7 +125,7 @@ final class RawGateway implements ConnectionHandler {
         echoReceiveTimeNs = receiveTimeNs;
       }
       case 12 -> outcomesMessageCount++;
-      case 14, 16, 18 -> {}
+      case 14, 16, 18, 20 -> {}
       case 15 -> moveCount++;
       default -> {
         disconnectCode = DisconnectCode.fromCode(buffer.getByte(offset + 8));

@@ -67,7 +67,8 @@ public final class SimulatedLeader {
                 Runnable::run,
                 Runnable::run,
                 new LeaderRandom()),
-            outcomeQueries);
+            outcomeQueries,
+            null);
     // The leadership commits its first entry before a source connects.
     sequencer.doWork();
     log.poll(sequencer);

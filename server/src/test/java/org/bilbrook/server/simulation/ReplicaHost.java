@@ -7,6 +7,8 @@ import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.SimulatedReplica;
 import org.bilbrook.log.consensus.GateBypass;
 import org.bilbrook.log.replica.LogReplica;
+import org.bilbrook.server.node.TopologyService;
+import org.bilbrook.server.node.admin.AdminAcceptor;
 import org.bilbrook.server.node.admin.RegistryHolder;
 import org.bilbrook.server.node.admin.RegistryPublisher;
 import org.bilbrook.server.node.config.NodeConfig;
@@ -17,6 +19,7 @@ import org.bilbrook.server.replica.Sequencer;
 import org.bilbrook.server.replica.health.LeaderMonitor;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
+import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.MemoryDisk;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -134,10 +137,14 @@ final class ReplicaHost extends ServiceHost {
   private void startRegistryPublisher() {
     SimulatedNetwork network = createNetwork();
     var publisher = new RegistryPublisher(sequencer, new RegistryHolder(), network.getClock());
+    var topologyService = TopologyService.create(getContext(), network, sequencer);
+    topologyService.getAgents().forEach(network::addAgent);
+    ConnectionHandler nodeHandler =
+        AdminAcceptor.createNodeHandler(publisher, topologyService.publisher());
     network.listen(
         config.getBindAddress(config.ports().getAdminPort()),
         Security.forMutualServer(getContext().getTlsMaterial()),
-        _ -> publisher);
+        _ -> nodeHandler);
     network.addAgent(publisher);
   }
 

@@ -3,6 +3,7 @@ package org.bilbrook.server.simulation;
 import java.util.Random;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
+import org.bilbrook.server.node.TopologyService;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.MarketClock;
@@ -38,6 +39,7 @@ class ServiceHost extends SimulatedHost {
       SimulatedNetwork network = createNetwork();
       network.addAgent(
           ControlService.createSubscriber(context, network, context.subscribedRegistry));
+      TopologyService.create(context, network, null).getAgents().forEach(network::addAgent);
     }
   }
 

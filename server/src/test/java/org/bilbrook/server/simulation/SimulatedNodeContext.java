@@ -27,6 +27,7 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
@@ -48,11 +49,14 @@ final class SimulatedNodeContext implements NodeContext {
   private final WitnessStore witnessStore = new WitnessStore();
   private final PeerTable peerTable = new PeerTable();
   private final MarketClock marketClock;
+  private final LiveTopology topology;
   private Runnable drainStart = () -> {};
 
   /** Starts market time. */
   SimulatedNodeContext(ServiceHost host) {
     this.host = host;
+    topology = new LiveTopology(host.cluster.config);
+    topology.setIdentityUnchecked(true);
     marketClock = TimeService.start(this, host::getRealTimeNs, HostClock.UNKNOWN_KERNEL);
   }
 
@@ -81,6 +85,11 @@ final class SimulatedNodeContext implements NodeContext {
   }
 
   @Override
+  public LiveTopology getTopology() {
+    return topology;
+  }
+
+  @Override
   public NodeConfig getNode() {
     return host.config;
   }
@@ -103,7 +112,7 @@ final class SimulatedNodeContext implements NodeContext {
 
   @Override
   public TlsMaterial getTlsMaterial() {
-    return host.cluster.template.tlsMaterial();
+    return host.cluster.template.tlsMaterial().withLocator(topology::locateForService);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package org.bilbrook.server.node.admin;
 
-import java.util.Set;
+import java.util.function.Supplier;
+import org.bilbrook.protocol.sbe.admin.NodeAnnouncementDecoder;
+import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -16,15 +18,31 @@ public final class AdminAcceptor implements Acceptor {
   private static final Logger LOG = LoggerFactory.getLogger(AdminAcceptor.class);
 
   private final CommandDispatcher dispatcher;
-  private final @Nullable RegistryPublisher publisher;
-  private final Set<String> nodeNames;
+  private final @Nullable ConnectionHandler nodeHandler;
+  private final Supplier<Topology> topology;
 
-  /** Creates an acceptor; {@code publisher} is null unless this node is a replica. */
+  /** Creates an acceptor; {@code nodeHandler} is null unless this node is a replica. */
   public AdminAcceptor(
-      CommandDispatcher dispatcher, @Nullable RegistryPublisher publisher, Set<String> nodeNames) {
+      CommandDispatcher dispatcher,
+      @Nullable ConnectionHandler nodeHandler,
+      Supplier<Topology> topology) {
     this.dispatcher = dispatcher;
-    this.publisher = publisher;
-    this.nodeNames = nodeNames;
+    this.nodeHandler = nodeHandler;
+    this.topology = topology;
+  }
+
+  /** Returns a handler that passes a node's connection to the publisher for its first message. */
+  public static ConnectionHandler createNodeHandler(
+      RegistryPublisher registryPublisher, TopologyPublisher topologyPublisher) {
+    var codec = new AdminCodec();
+    return (connection, buffer, offset, length, receiveTimeNs) -> {
+      ConnectionHandler handler =
+          codec.readHeader(buffer, offset, length) == NodeAnnouncementDecoder.TEMPLATE_ID
+              ? topologyPublisher
+              : registryPublisher;
+      connection.setHandler(handler);
+      handler.onMessage(connection, buffer, offset, length, receiveTimeNs);
+    };
   }
 
   @Override
@@ -33,8 +51,8 @@ public final class AdminAcceptor implements Acceptor {
     if (CertificateStore.ADMIN_NAME.equals(peerName)) {
       return dispatcher;
     }
-    if (publisher != null && peerName != null && nodeNames.contains(peerName)) {
-      return publisher;
+    if (nodeHandler != null && peerName != null && topology.get().findMember(peerName) != null) {
+      return nodeHandler;
     }
     LOG.warn(
         "refused admin connection from {}: certificate {} is not authorized",

@@ -180,6 +180,9 @@ public final class AdminClient implements AutoCloseable {
 
   private NodeSession openSession(NodeConfig node) {
     NodeSession session = sessions.get(node.name());
+    if (session != null && !session.node.equals(node)) {
+      session.connection.close("the node has moved");
+    }
     if (session == null || session.connection.isClosed()) {
       session = new NodeSession(node);
       sessions.put(node.name(), session);
@@ -188,10 +191,12 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private final class NodeSession implements ConnectionHandler {
+    private final NodeConfig node;
     private final Connection connection;
     private @Nullable Reply reply;
 
     NodeSession(NodeConfig node) {
+      this.node = node;
       connection =
           network.connect(
               node.getAddress(node.ports().getAdminPort()),

@@ -1,11 +1,13 @@
 package org.bilbrook.server.node.admin;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.admin.CommandReplyEncoder;
@@ -62,6 +64,26 @@ final class AdminCodec {
     byte[] bytes = new byte[field.capacity()];
     field.getBytes(0, bytes);
     return bytes;
+  }
+
+  static String readText(Consumer<DirectBuffer> fieldWrapper) {
+    return new String(readBytes(fieldWrapper), StandardCharsets.UTF_8);
+  }
+
+  /** Writes the header of the next outbound message, and points {@code encoder} at its body. */
+  <T extends MessageEncoderFlyweight> T startMessage(T encoder) {
+    headerEncoder
+        .wrap(output, 0)
+        .blockLength(encoder.sbeBlockLength())
+        .templateId(encoder.sbeTemplateId())
+        .schemaId(encoder.sbeSchemaId())
+        .version(encoder.sbeSchemaVersion());
+    encoder.wrap(output, MessageHeaderEncoder.ENCODED_LENGTH);
+    return encoder;
+  }
+
+  boolean sendMessage(Connection connection, MessageEncoderFlyweight encoder) {
+    return connection.send(output, 0, encoder.limit());
   }
 
   boolean sendRequest(Connection connection, long requestId, String command, byte[] arguments) {

@@ -55,7 +55,7 @@ public final class CommandDispatcher implements Agent, ConnectionHandler {
     codec.readHeader(buffer, offset, length);
     CommandRequestDecoder request = codec.readBody(new CommandRequestDecoder());
     long requestId = request.requestId();
-    String name = new String(AdminCodec.readBytes(request::wrapCommand), StandardCharsets.UTF_8);
+    String name = AdminCodec.readText(request::wrapCommand);
     byte[] arguments = AdminCodec.readBytes(request::wrapArguments);
     try {
       executor.execute(() -> runCommand(connection, requestId, name, arguments));

@@ -11,21 +11,13 @@ import org.bilbrook.transport.MembershipClaims;
 public final class ClusterClaims {
   private ClusterClaims() {}
 
-  /** Returns the claims of {@code node}: the cluster, its replicas, and an ingress's own index. */
-  public static MembershipClaims createClaims(ClusterConfig cluster, NodeConfig node) {
+  /** Returns the claims of every node: the cluster and its replicas. */
+  public static MembershipClaims createClaims(ClusterConfig cluster) {
     Map<String, String> offered = new HashMap<>();
     offered.put("cluster name", cluster.getName());
     offered.put("replica count", Integer.toString(cluster.getNodes(NodeRole.REPLICA).size()));
     cluster.getNodes(NodeRole.REPLICA).forEach(replica -> addIndexClaim(offered, cluster, replica));
-    Map<String, String> accepted = new HashMap<>(offered);
-    cluster
-        .getNodes(NodeRole.INGRESS)
-        .forEach(ingress -> addIndexClaim(accepted, cluster, ingress));
-    if (node.role() == NodeRole.INGRESS) {
-      // The log identifies an ingress's workers by this index.
-      addIndexClaim(offered, cluster, node);
-    }
-    return new MembershipClaims(offered, accepted);
+    return new MembershipClaims(offered, offered);
   }
 
   private static void addIndexClaim(

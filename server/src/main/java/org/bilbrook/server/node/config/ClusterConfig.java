@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.bilbrook.client.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster file, which is identical on every node. Thread-safe. */
 public final class ClusterConfig {
@@ -33,6 +34,13 @@ public final class ClusterConfig {
     nodes = NodeListParser.parseNodes(root, getDirectory());
   }
 
+  private ClusterConfig(ClusterConfig other, List<NodeConfig> nodes) {
+    root = other.root;
+    file = other.file;
+    name = other.name;
+    this.nodes = List.copyOf(nodes);
+  }
+
   /** Reads {@code file}; call {@link #rejectUnknownKeys} once all settings have been read. */
   public static ClusterConfig load(Path file) {
     return new ClusterConfig(TomlTable.readFile(file), file);
@@ -41,6 +49,11 @@ public final class ClusterConfig {
   /** Parses {@code text} as if it were the contents of {@code file}. */
   public static ClusterConfig parse(String text, Path file) {
     return new ClusterConfig(TomlTable.parseText(text, file.toString()), file);
+  }
+
+  /** Returns a view with the same settings, and {@code newNodes} instead of the file's nodes. */
+  public ClusterConfig withNodes(List<NodeConfig> newNodes) {
+    return new ClusterConfig(this, newNodes);
   }
 
   public String getName() {
@@ -66,12 +79,15 @@ public final class ClusterConfig {
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
+  public @Nullable NodeConfig findNode(String nodeName) {
+    return nodes.stream().filter(node -> node.name().equals(nodeName)).findAny().orElse(null);
+  }
+
   /** Returns the node named {@code nodeName}, or throws {@link ConfigException}. */
   public NodeConfig getNode(String nodeName) {
-    for (NodeConfig node : nodes) {
-      if (node.name().equals(nodeName)) {
-        return node;
-      }
+    NodeConfig node = findNode(nodeName);
+    if (node != null) {
+      return node;
     }
     List<String> names = nodes.stream().map(NodeConfig::name).toList();
     throw new ConfigException(file + " has no node named " + nodeName + "; it has " + names);
@@ -83,8 +99,8 @@ public final class ClusterConfig {
   }
 
   /**
-   * Returns the identifier of an ingress worker in the log. It depends on no node's thread count,
-   * so it stays unique while a rolling restart changes one.
+   * Returns the identifier that an ingress worker announces. A replica takes only the worker's
+   * index from it, and the node's id from the logged topology.
    */
   public int getSourceId(NodeConfig ingress, int workerIndex) {
     return getRoleIndex(ingress) * MAX_THREAD_COUNT + workerIndex;
@@ -108,25 +124,34 @@ public final class ClusterConfig {
   }
 
   /** Returns {@code defaults} with the values of its table; see {@link SettingsBinder}. */
-  public synchronized <T extends Record> T getSettings(T defaults) {
-    return SettingsBinder.bindTable(root.getTable(SettingsBinder.getTableName(defaults)), defaults);
+  public <T extends Record> T getSettings(T defaults) {
+    synchronized (root) {
+      return SettingsBinder.bindTable(
+          root.getTable(SettingsBinder.getTableName(defaults)), defaults);
+    }
   }
 
   /** Returns whether the file sets {@code key}, written {@code table.key}, and accepts that key. */
-  public synchronized boolean hasSetting(String key) {
-    int dotIndex = key.indexOf('.');
-    return root.getTable(key.substring(0, dotIndex)).hasKey(key.substring(dotIndex + 1));
+  public boolean hasSetting(String key) {
+    synchronized (root) {
+      int dotIndex = key.indexOf('.');
+      return root.getTable(key.substring(0, dotIndex)).hasKey(key.substring(dotIndex + 1));
+    }
   }
 
   /** Returns the line of {@code key}, written {@code table.key}, or else that of its table. */
-  public synchronized int getLine(String key) {
-    int dotIndex = key.indexOf('.');
-    return root.getTable(key.substring(0, dotIndex)).getLine(key.substring(dotIndex + 1));
+  public int getLine(String key) {
+    synchronized (root) {
+      int dotIndex = key.indexOf('.');
+      return root.getTable(key.substring(0, dotIndex)).getLine(key.substring(dotIndex + 1));
+    }
   }
 
   /** Throws {@link ConfigException} for a key or table that nothing has read. */
-  public synchronized void rejectUnknownKeys() {
-    root.rejectUnknownKeys();
+  public void rejectUnknownKeys() {
+    synchronized (root) {
+      root.rejectUnknownKeys();
+    }
   }
 
   /**

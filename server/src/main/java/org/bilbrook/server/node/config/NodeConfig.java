@@ -32,6 +32,8 @@ public record NodeConfig(
     Path dataDirectory,
     List<Integer> cpus) {
 
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
   /** An IPv6 address has at least two colons, so one colon means that a port was appended. */
   private static final Pattern HOST =
       Pattern.compile("[A-Za-z0-9._-]{1,253}|([0-9A-Fa-f]*:){2,8}[0-9A-Fa-f.]*");
@@ -59,6 +61,11 @@ public record NodeConfig(
   public NodeConfig withCpus(List<Integer> newCpus) {
     return new NodeConfig(
         name, role, host, bindHost, ports, zone, threadCount, parents, dataDirectory, newCpus);
+  }
+
+  /** Returns whether {@code name} is safe in a file name, a certificate and a credentials file. */
+  public static boolean isValidName(String name) {
+    return NAME.matcher(name).matches();
   }
 
   /** Returns whether {@code host} has the syntax of a host name or an IP address. */

@@ -5,11 +5,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /** Parses and validates the {@code [[nodes]]} tables of the cluster file. */
 final class NodeListParser {
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
   private static final int MAX_PORT = 65535;
   private static final int MAX_RELAY_DEPTH = 3;
 
@@ -41,7 +39,7 @@ final class NodeListParser {
   /** Returns a value that is safe in a file name, a certificate and a credentials file. */
   static String getName(TomlTable table, String key) {
     return getMatchingString(
-        table, key, NAME.asMatchPredicate(), "up to 63 letters, digits, '.', '_' or '-'");
+        table, key, NodeConfig::isValidName, "up to 63 letters, digits, '.', '_' or '-'");
   }
 
   private static String getHost(TomlTable table, String key) {

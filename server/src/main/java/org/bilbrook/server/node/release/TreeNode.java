@@ -6,6 +6,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
@@ -14,6 +15,7 @@ import org.bilbrook.transport.TlsMaterial;
 /**
  * What one thread of a replica or a relay needs to take part in the relay tree.
  *
+ * @param cluster the cluster file as it was at the start
  * @param config this node's entry in {@code cluster}
  * @param network the thread's network
  * @param random source of keys, tickets and shuffle seeds; seeded only in a simulation
@@ -25,7 +27,28 @@ public record TreeNode(
     TlsMaterial tlsMaterial,
     MarketClock marketClock,
     Network network,
-    RandomGenerator random) {
+    RandomGenerator random,
+    LiveTopology topology) {
+
+  /** Creates the environment of a node whose topology is that of {@code cluster}. */
+  public TreeNode(
+      ClusterConfig cluster,
+      NodeConfig config,
+      ReleaseSettings settings,
+      TlsMaterial tlsMaterial,
+      MarketClock marketClock,
+      Network network,
+      RandomGenerator random) {
+    this(
+        cluster,
+        config,
+        settings,
+        tlsMaterial,
+        marketClock,
+        network,
+        random,
+        new LiveTopology(cluster));
+  }
 
   /** Creates the environment of a new thread, with its own network and secure random source. */
   public static TreeNode create(NodeContext context) {
@@ -36,7 +59,8 @@ public record TreeNode(
         context.getTlsMaterial(),
         context.getMarketClock(),
         context.createNetwork(),
-        context.createRandom());
+        context.createRandom(),
+        context.getTopology());
   }
 
   public long getMonotonicTimeNs() {
@@ -49,8 +73,7 @@ public record TreeNode(
         config.getBindAddress(port),
         Security.forMutualServer(tlsMaterial),
         connection -> {
-          if (cluster.getNodes(NodeRole.RELAY).stream()
-              .noneMatch(relay -> relay.name().equals(connection.getPeerName()))) {
+          if (!topology.get().hasMember(connection.getPeerName(), NodeRole.RELAY)) {
             connection.close(connection.getPeerName() + " is not a relay of this cluster");
           }
           return acceptor.accept(connection);

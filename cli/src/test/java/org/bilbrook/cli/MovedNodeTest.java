@@ -1,0 +1,95 @@
+package org.bilbrook.cli;
+
+import static org.bilbrook.cli.CommandResult.runSuccessfully;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.agrona.CloseHelper;
+import org.bilbrook.local.LocalCluster;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts real processes whose cluster files give one node other ports than the other nodes'. */
+@Timeout(300)
+class MovedNodeTest {
+  private final PortAllocator ports = new PortAllocator();
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    LocalTopology topology = LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1);
+    cluster = LocalCluster.start(directory.resolve("cluster"), topology);
+    cluster.awaitReady(LocalCluster.START_TIMEOUT);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    CloseHelper.closeAll(cluster, ports);
+  }
+
+  @Test
+  void refusesSecondProcessOfEachRoleAndNamesBothAddresses() throws Exception {
+    String leaderName = cluster.findLeader().getName();
+    for (String name : List.of("ingress-1", "relay-1", leaderName)) {
+      NodeConfig node = cluster.getConfig().getNode(name);
+      int basePort = ports.allocatePorts(node.getPortCount());
+      String holderAddress = node.host() + ":" + node.ports().basePort();
+      String refusedAddress = node.host() + ":" + basePort;
+
+      try (CommandProcess duplicate = startMovedNode(node, basePort)) {
+        duplicate.assertExitStatus(1);
+        String output = duplicate.readOutput();
+        assertTrue(output.contains(name + " already runs at " + holderAddress), output);
+      }
+
+      String status = waitUntilReady();
+      assertTrue(
+          status.contains(
+              "%s runs at %s, and a second process at %s was refused"
+                  .formatted(name, holderAddress, refusedAddress)),
+          status);
+      cluster.checkNodesRunning();
+    }
+  }
+
+  @Test
+  void findsMovedReplicaWithoutRestartOfOtherNodes() throws Exception {
+    NodeConfig node = cluster.getConfig().getNode("replica-1");
+    cluster.getNode(node.name()).stop();
+    int basePort = ports.allocatePorts(node.getPortCount());
+
+    try (CommandProcess moved = startMovedNode(node, basePort)) {
+      // The cluster is ready only if the replica has caught up, and every node reaches its ports.
+      String status = waitUntilReady();
+
+      assertTrue(moved.getHandle().isAlive(), moved::readOutput);
+      assertTrue(status.contains("Cluster local is ready"), status);
+    }
+  }
+
+  private String waitUntilReady() {
+    return runSuccessfully("status", "--wait=90s", "--config=" + cluster.getConfig().getFile());
+  }
+
+  /** Starts {@code node} on an empty data directory, with a cluster file of its own. */
+  private CommandProcess startMovedNode(NodeConfig node, int basePort) throws IOException {
+    Path file = cluster.getConfig().getFile();
+    String text =
+        Files.readString(file)
+            .replace(
+                "base_port = " + node.ports().basePort() + "\n", "base_port = " + basePort + "\n")
+            .replace("data/" + node.name(), "data/moved-" + node.name());
+    Path movedFile = Files.writeString(file.resolveSibling(basePort + ".toml"), text);
+    return new CommandProcess(directory, "node", "--config=" + movedFile, "--name=" + node.name());
+  }
+}

@@ -1,0 +1,222 @@
+package org.bilbrook.server.node.admin;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.agrona.concurrent.NanoClock;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.sbe.admin.IdentityProbeEncoder;
+import org.bilbrook.protocol.sbe.admin.NodeAnnouncementDecoder;
+import org.bilbrook.protocol.sbe.admin.TopologyUpdateEncoder;
+import org.bilbrook.server.node.topology.Announcement;
+import org.bilbrook.server.node.topology.IdentityTable;
+import org.bilbrook.server.node.topology.IdentityTable.Conflict;
+import org.bilbrook.server.node.topology.IdentityTable.Verdict;
+import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.node.topology.Location;
+import org.bilbrook.server.node.topology.Topology;
+import org.bilbrook.server.node.topology.TopologyCodec;
+import org.bilbrook.server.node.topology.TopologyReconciler;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's end of every other node's {@link TopologySubscriber}. It admits one process for each
+ * identity and sends it the committed topology. On the leader it logs where those processes run.
+ */
+public final class TopologyPublisher implements Agent, ConnectionHandler {
+  /** The status section that holds {@link #getConflicts}. */
+  public static final String CONFLICTS_SECTION = "identity_conflicts";
+
+  static final long PROBE_INTERVAL_NS = RegistryPublisher.HEARTBEAT_INTERVAL_NS;
+
+  /** A process that leaves this many periodic probes unanswered loses its identity. */
+  static final int MAX_UNANSWERED_PROBE_COUNT = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TopologyPublisher.class);
+
+  private static final class Subscriber {
+    int unansweredProbeCount;
+    LiveTopology.@Nullable State sentState;
+    boolean isRefusalLogged;
+  }
+
+  private final LiveTopology topology;
+  private final ConfigurationStore store;
+  private final NanoClock clock;
+  private final String ownName;
+  private final Announcement ownAnnouncement;
+  private final AdminCodec codec = new AdminCodec();
+  private final IdentityTable identities = new IdentityTable();
+  private final Map<Connection, Subscriber> subscribers = new LinkedHashMap<>();
+  private CompletableFuture<Boolean> reconciliation = CompletableFuture.completedFuture(true);
+  private Topology publishedTopology = Topology.EMPTY;
+  private boolean isReconciliationDue;
+  private long probeTimeNs;
+  private volatile List<Conflict> conflicts = List.of();
+
+  public TopologyPublisher(
+      LiveTopology topology,
+      ConfigurationStore store,
+      NanoClock clock,
+      String ownName,
+      Announcement ownAnnouncement) {
+    this.topology = topology;
+    this.store = store;
+    this.clock = clock;
+    this.ownName = ownName;
+    this.ownAnnouncement = ownAnnouncement;
+    probeTimeNs = clock.nanoTime();
+  }
+
+  /** Returns the duplicate processes that this replica has recently refused. Thread-safe. */
+  public List<Conflict> getConflicts() {
+    return conflicts;
+  }
+
+  @Override
+  public int doWork() {
+    long nowNs = clock.nanoTime();
+    boolean isProbeDue = nowNs - probeTimeNs >= PROBE_INTERVAL_NS;
+    if (isProbeDue) {
+      probeTimeNs = nowNs;
+      List.copyOf(subscribers.keySet()).forEach(this::runProbeTimer);
+      conflicts = identities.listConflicts(nowNs);
+    }
+    if (isProbeDue || publishedTopology.version() != topology.get().version()) {
+      publishedTopology = topology.get();
+      subscribers.forEach(this::sendTopology);
+    }
+    if (!store.isLeader()) {
+      isReconciliationDue = true;
+    } else if ((isReconciliationDue || isProbeDue) && reconciliation.isDone()) {
+      isReconciliationDue = false;
+      reconcileTopology();
+    }
+    return 0;
+  }
+
+  @Override
+  public void onMessage(
+      Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    codec.readHeader(buffer, offset, length);
+    NodeAnnouncementDecoder message = codec.readBody(new NodeAnnouncementDecoder());
+    Announcement announcement = decodeAnnouncement(message);
+    isReconciliationDue |= !subscribers.containsKey(connection);
+    Subscriber subscriber = subscribers.computeIfAbsent(connection, _ -> new Subscriber());
+    subscriber.unansweredProbeCount = 0;
+    identities
+        .recordAnnouncement(
+            connection,
+            String.valueOf(connection.getPeerName()),
+            describeProcess(connection, announcement.location()),
+            announcement,
+            message.probeNumber())
+        .forEach(this::sendProbe);
+  }
+
+  @Override
+  public void onClosed(Connection connection, String reason) {
+    subscribers.remove(connection);
+    identities.removeConnection(connection).forEach(this::sendProbe);
+    isReconciliationDue = true;
+  }
+
+  @Override
+  public String roleName() {
+    return "topology-publisher";
+  }
+
+  private void reconcileTopology() {
+    Map<String, Announcement> announcements = identities.copyAnnouncements();
+    announcements.put(ownName, ownAnnouncement);
+    Topology current = topology.get();
+    try {
+      if (current.version() == 0
+          || !TopologyReconciler.reconcileTopology(current, topology.getFile(), announcements)
+              .equals(current)) {
+        reconciliation =
+            topology.submitChange(
+                it -> TopologyReconciler.reconcileTopology(it, topology.getFile(), announcements));
+      }
+    } catch (IllegalArgumentException e) {
+      LOG.warn("The cluster file conflicts with the logged topology: {}", e.getMessage());
+    }
+  }
+
+  private void runProbeTimer(Connection connection) {
+    Subscriber subscriber = subscribers.get(connection);
+    if (subscriber != null && subscriber.unansweredProbeCount++ >= MAX_UNANSWERED_PROBE_COUNT) {
+      connection.close("the node answers no identity probe");
+    } else {
+      sendProbe(connection);
+    }
+  }
+
+  private void sendProbe(Connection connection) {
+    Subscriber subscriber = subscribers.get(connection);
+    if (subscriber == null) {
+      return;
+    }
+    Verdict verdict = identities.getVerdict(connection);
+    String holderAddress = "";
+    if (verdict == Verdict.REFUSED) {
+      Conflict conflict = identities.recordRefusal(connection, clock.nanoTime());
+      conflicts = identities.listConflicts(clock.nanoTime());
+      holderAddress = conflict.holderAddress();
+      if (!subscriber.isRefusalLogged) {
+        subscriber.isRefusalLogged = true;
+        LOG.warn(
+            "Refused a second process of {} at {}; the first runs at {}",
+            conflict.node(),
+            conflict.refusedAddress(),
+            holderAddress);
+      }
+    }
+    sendTopology(connection, subscriber);
+    codec.sendMessage(
+        connection,
+        codec
+            .startMessage(new IdentityProbeEncoder())
+            .probeNumber(identities.takeProbeNumber())
+            .verdict((short) Verdict.BY_CODE.indexOf(verdict))
+            .isLeader((short) (store.isLeader() ? 1 : 0))
+            .holderAddress(holderAddress));
+  }
+
+  private void sendTopology(Connection connection, Subscriber subscriber) {
+    LiveTopology.State state = topology.getState();
+    if (state.topology().version() > 0 && !state.equals(subscriber.sentState)) {
+      byte[] content = TopologyCodec.encodeTopology(state.topology());
+      var update = codec.startMessage(new TopologyUpdateEncoder()).epoch(state.epoch());
+      if (codec.sendMessage(connection, update.putContent(content, 0, content.length))) {
+        subscriber.sentState = state;
+      }
+    }
+  }
+
+  private static Announcement decodeAnnouncement(NodeAnnouncementDecoder message) {
+    String host = AdminCodec.readText(message::wrapHost);
+    String zone = AdminCodec.readText(message::wrapZone);
+    List<String> parents = TopologyCodec.splitNames(AdminCodec.readText(message::wrapParents));
+    try {
+      var location = new Location(host, message.basePort(), zone, message.threadCount());
+      return new Announcement(message.processId(), location, parents);
+    } catch (IllegalArgumentException e) {
+      throw new FormatException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Two hosts with copies of one cluster file announce the same address. */
+  private static String describeProcess(Connection connection, Location location) {
+    String sourceHost = connection.getRemoteAddress().getHostString();
+    return location.formatAddress()
+        + (sourceHost.equals(location.host()) ? "" : " (connecting from " + sourceHost + ")");
+  }
+}

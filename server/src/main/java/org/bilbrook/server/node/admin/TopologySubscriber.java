@@ -1,0 +1,198 @@
+package org.bilbrook.server.node.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.Agent;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.sbe.admin.IdentityProbeDecoder;
+import org.bilbrook.protocol.sbe.admin.NodeAnnouncementEncoder;
+import org.bilbrook.protocol.sbe.admin.TopologyUpdateDecoder;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.Announcement;
+import org.bilbrook.server.node.topology.IdentityTable.Verdict;
+import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.node.topology.Topology;
+import org.bilbrook.server.node.topology.TopologyCodec;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.transport.Network;
+import org.bilbrook.transport.ReconnectingLink;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.TlsMaterial;
+
+/**
+ * Announces this process to every other replica, and keeps its {@link LiveTopology} current. The
+ * node's services connect to nobody until a replica has admitted it, or none is reachable.
+ */
+public final class TopologySubscriber implements Agent {
+  private static final long IDLE_TIMEOUT_NS =
+      TopologyPublisher.MAX_UNANSWERED_PROBE_COUNT * TopologyPublisher.PROBE_INTERVAL_NS;
+
+  private final LiveTopology topology;
+  private final String ownName;
+  private final Announcement announcement;
+  private final Supplier<FirmRegistry> registry;
+  private final Consumer<String> refusalHandler;
+  private final AdminCodec codec = new AdminCodec();
+  private final List<Replica> replicas = new ArrayList<>();
+  private long registryEpoch;
+
+  /**
+   * Creates the links.
+   *
+   * @param registry decides which epoch to follow
+   * @param refusalHandler gets the reason why this process must end
+   */
+  public TopologySubscriber(
+      Network network,
+      TlsMaterial material,
+      LiveTopology topology,
+      String ownName,
+      Announcement announcement,
+      Supplier<FirmRegistry> registry,
+      Consumer<String> refusalHandler) {
+    this.topology = topology;
+    this.ownName = ownName;
+    this.announcement = announcement;
+    this.registry = registry;
+    this.refusalHandler = refusalHandler;
+    TlsMaterial ungatedMaterial = material.withLocator(topology::locatePeer);
+    for (NodeConfig replica : topology.getFile().getNodes(NodeRole.REPLICA)) {
+      if (!replica.name().equals(ownName)) {
+        replicas.add(new Replica(network, replica, ungatedMaterial));
+      }
+    }
+  }
+
+  @Override
+  public int doWork() {
+    int workCount = 0;
+    boolean isAnyReachable = false;
+    for (Replica replica : replicas) {
+      workCount += replica.link.doWork();
+      replica.hasFailed |= replica.link.getFailureCount() > 0;
+      isAnyReachable |= !replica.hasFailed;
+    }
+    if (!isAnyReachable) {
+      topology.setIdentityUnchecked(false);
+    }
+    if (registryEpoch != registry.get().getEpoch()) {
+      registryEpoch = registry.get().getEpoch();
+      replicas.forEach(Replica::offerTopology);
+    }
+    return workCount;
+  }
+
+  @Override
+  public String roleName() {
+    return "topology-subscriber";
+  }
+
+  /**
+   * A replica that has just started may have admitted the duplicate first, so the replicas vote,
+   * and the leader breaks a tie.
+   */
+  private void countVerdicts() {
+    int balance = 0;
+    String holderAddress = "";
+    for (Replica replica : replicas) {
+      int weight = replica.isLeader ? 3 : 2;
+      if (replica.verdict == Verdict.ADMITTED) {
+        balance += weight;
+      } else if (replica.verdict == Verdict.REFUSED) {
+        balance -= weight;
+        holderAddress = replica.holderAddress;
+      }
+    }
+    if (balance < 0) {
+      topology.setIdentityUnchecked(true);
+      refusalHandler.accept(
+          "%s already runs at %s, so this process at %s is refused"
+              .formatted(ownName, holderAddress, announcement.location().formatAddress()));
+    } else if (balance > 0) {
+      topology.setIdentityUnchecked(false);
+    }
+  }
+
+  private final class Replica implements ConnectionHandler {
+    final ReconnectingLink link;
+    Verdict verdict = Verdict.PENDING;
+    String holderAddress = "";
+    boolean isLeader;
+
+    /** Whether a connection or an attempt has ended since the last probe. */
+    boolean hasFailed;
+
+    private long epoch;
+    private Topology offeredTopology = Topology.EMPTY;
+
+    Replica(Network network, NodeConfig replica, TlsMaterial material) {
+      link =
+          new ReconnectingLink(
+              network,
+              replica.getAddress(replica.ports().getAdminPort()),
+              Security.forClient(material, replica.name()),
+              this);
+      link.setIdleTimeoutNs(IDLE_TIMEOUT_NS);
+    }
+
+    @Override
+    public void onConnected(Connection connection) {
+      connection.setMaxMessageLength(AdminCodec.MAX_MESSAGE_LENGTH);
+      sendAnnouncement(connection, 0);
+    }
+
+    @Override
+    public void onMessage(
+        Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      if (codec.readHeader(buffer, offset, length) == TopologyUpdateDecoder.TEMPLATE_ID) {
+        TopologyUpdateDecoder update = codec.readBody(new TopologyUpdateDecoder());
+        epoch = update.epoch();
+        offeredTopology = TopologyCodec.decodeTopology(AdminCodec.readBytes(update::wrapContent));
+        offerTopology();
+        return;
+      }
+      IdentityProbeDecoder probe = codec.readBody(new IdentityProbeDecoder());
+      if (probe.verdict() >= Verdict.BY_CODE.size()) {
+        throw new FormatException("IdentityProbe has unknown verdict " + probe.verdict());
+      }
+      hasFailed = false;
+      verdict = Verdict.BY_CODE.get(probe.verdict());
+      isLeader = probe.isLeader() != 0;
+      holderAddress = AdminCodec.readText(probe::wrapHolderAddress);
+      sendAnnouncement(connection, probe.probeNumber());
+      countVerdicts();
+    }
+
+    @Override
+    public void onClosed(Connection connection, String reason) {
+      verdict = Verdict.PENDING;
+      hasFailed = true;
+      offeredTopology = Topology.EMPTY;
+    }
+
+    void offerTopology() {
+      if (registry.get().permitsEpoch(epoch)) {
+        topology.adoptTopology(epoch, offeredTopology);
+      }
+    }
+
+    private void sendAnnouncement(Connection connection, long probeNumber) {
+      codec.sendMessage(
+          connection,
+          codec
+              .startMessage(new NodeAnnouncementEncoder())
+              .processId(announcement.processId())
+              .probeNumber(probeNumber)
+              .basePort(announcement.location().basePort())
+              .threadCount(announcement.location().threadCount())
+              .host(announcement.location().host())
+              .zone(announcement.location().zone())
+              .parents(String.join(" ", announcement.parents())));
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package org.bilbrook.server.node.topology;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.bilbrook.client.Endpoint;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.transport.HostResolver;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's latest committed topology, which is that of its cluster file until it has learned one.
+ * Thread-safe. A reader detects a change by comparing the references that it gets.
+ */
+public final class LiveTopology implements Supplier<Topology> {
+  /** A submitted change. */
+  public record Change(UnaryOperator<Topology> update, CompletableFuture<Boolean> result) {}
+
+  /** A topology of {@code epoch}, and the cluster file with its members. */
+  public record State(long epoch, Topology topology, ClusterConfig cluster) {}
+
+  private static final int MAX_ENDPOINT_COUNT = 16;
+
+  private final ClusterConfig file;
+  private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
+  private volatile State state;
+  private volatile boolean isIdentityUnchecked;
+
+  public LiveTopology(ClusterConfig file) {
+    this.file = file;
+    state = new State(0, Topology.fromCluster(file), file);
+  }
+
+  @Override
+  public Topology get() {
+    return state.topology;
+  }
+
+  /** Returns the cluster file with the current members as its nodes. */
+  public ClusterConfig getCluster() {
+    return state.cluster;
+  }
+
+  /** Returns the text of an {@code Endpoints} message for the gateway {@code gatewayId}. */
+  public String formatIngressEndpoints(int gatewayId) {
+    return formatEndpoints(getCluster().getIngressEndpoints(gatewayId));
+  }
+
+  /** Returns the text of an {@code Endpoints} message for a participant of {@code firmId}. */
+  public String formatRelayEndpoints(int firmId) {
+    return formatEndpoints(getCluster().getRelayEndpoints(firmId));
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public ClusterConfig getFile() {
+    return file;
+  }
+
+  /**
+   * Changes the topology in the log. Call it only on a replica.
+   *
+   * @param update runs once on the sequencer's thread, and gets the result of all earlier changes
+   * @return a future that completes with true once {@link #get} includes the change; with false if
+   *     this replica does not lead or has lost the leadership, which leaves the result unknown; and
+   *     exceptionally if {@code update} throws {@link IllegalArgumentException}
+   */
+  public CompletableFuture<Boolean> submitChange(UnaryOperator<Topology> update) {
+    var result = new CompletableFuture<Boolean>();
+    changes.add(new Change(update, result));
+    return result;
+  }
+
+  /** Returns the oldest submitted change, or null. Only the sequencer calls it. */
+  public @Nullable Change pollChange() {
+    return changes.poll();
+  }
+
+  /** Adopts a committed {@code topology}, unless a later one of {@code epoch} is known. */
+  public synchronized void adoptTopology(long epoch, Topology topology) {
+    if (topology.version() > 0
+        && (epoch != state.epoch || topology.version() > state.topology.version())) {
+      state = new State(epoch, topology, topology.applyTo(file));
+    }
+  }
+
+  /** While {@code isUnchecked} is true, {@link #locateForService} returns null. */
+  public void setIdentityUnchecked(boolean isUnchecked) {
+    isIdentityUnchecked = isUnchecked;
+  }
+
+  /** Like {@link #locatePeer}, but returns null while this process may be a duplicate. */
+  public @Nullable InetSocketAddress locateForService(
+      String peerName, InetSocketAddress address, int failureCount) {
+    return isIdentityUnchecked ? null : locatePeer(peerName, address, failureCount);
+  }
+
+  /**
+   * Returns the current address of the port that the cluster file has at {@code address}. Every
+   * second attempt uses the file, which is right after the whole cluster has moved.
+   */
+  public InetSocketAddress locatePeer(
+      String peerName, InetSocketAddress address, int failureCount) {
+    NodeConfig listed = file.findNode(peerName);
+    Member member = get().findMember(peerName);
+    if (listed == null || member == null || failureCount % 2 == 1) {
+      return address;
+    }
+    int portOffset = address.getPort() - listed.ports().basePort();
+    boolean isListedAddress =
+        portOffset >= 0
+            && portOffset < listed.getPortCount()
+            && address.equals(listed.getAddress(address.getPort()));
+    Location location = member.location();
+    return isListedAddress
+        ? HostResolver.createAddress(location.host(), location.basePort() + portOffset)
+        : address;
+  }
+
+  private static String formatEndpoints(List<Endpoint> endpoints) {
+    return endpoints.stream()
+        .limit(MAX_ENDPOINT_COUNT)
+        .map(it -> String.join(" ", it.node(), it.zone(), it.host(), String.valueOf(it.port())))
+        .collect(Collectors.joining("\n"));
+  }
+}

@@ -1,0 +1,38 @@
+package org.bilbrook.server.node.topology;
+
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodePorts;
+
+/**
+ * Where a node runs. Each process announces its own.
+ *
+ * @param threadCount the number of ingress or relay workers, each of which has its own ports
+ */
+public record Location(String host, int basePort, String zone, int threadCount) {
+  private static final int MAX_PORT = 65535;
+
+  /** Throws {@link IllegalArgumentException} for a value that no cluster file may have. */
+  public Location {
+    if (!NodeConfig.isValidHost(host)
+        || !NodeConfig.isValidName(zone)
+        || threadCount < 1
+        || threadCount > ClusterConfig.MAX_THREAD_COUNT
+        || basePort < 1
+        || basePort > MAX_PORT
+        || new NodePorts(basePort).getFirmReplayPort(threadCount - 1) > MAX_PORT) {
+      throw new IllegalArgumentException(
+          "invalid location: host %s, basePort %d, zone %s, threadCount %d"
+              .formatted(host, basePort, zone, threadCount)
+              .replaceAll("\\P{Print}", "?"));
+    }
+  }
+
+  static Location fromConfig(NodeConfig node) {
+    return new Location(node.host(), node.ports().basePort(), node.zone(), node.threadCount());
+  }
+
+  public String formatAddress() {
+    return host + ":" + basePort;
+  }
+}

@@ -1,0 +1,118 @@
+package org.bilbrook.server.node.topology;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable version of the cluster's members. A method that would return an invalid topology
+ * throws {@link IllegalArgumentException}. See journal/logged-topology.md.
+ *
+ * @param version 0 for one that is derived from the cluster file, and greater after each change in
+ *     the log
+ * @param members in the order in which they joined
+ * @param nextIds for each role, the id of the next node that joins
+ */
+public record Topology(long version, List<Member> members, Map<NodeRole, Integer> nextIds) {
+  public static final Topology EMPTY = new Topology(0, List.of(), Map.of());
+
+  /** Checks that the names are unique, and that the relays' parents form no cycle. */
+  public Topology {
+    members = List.copyOf(members);
+    nextIds = Map.copyOf(nextIds);
+    Set<String> names = new HashSet<>();
+    for (Member member : members) {
+      if (!names.add(member.name())) {
+        throw new IllegalArgumentException("two nodes are named " + member.name());
+      }
+    }
+    checkParents(members);
+  }
+
+  /** Numbers each role's nodes in file order, as the logs of releases before 0.4.0 do. */
+  public static Topology fromCluster(ClusterConfig cluster) {
+    return EMPTY.addMembers(cluster.getNodes());
+  }
+
+  public @Nullable Member findMember(String name) {
+    for (int index = 0; index < members.size(); index++) {
+      if (members.get(index).name().equals(name)) {
+        return members.get(index);
+      }
+    }
+    return null;
+  }
+
+  public List<Member> getMembers(NodeRole role) {
+    return members.stream().filter(member -> member.role() == role).toList();
+  }
+
+  public boolean hasMember(@Nullable String name, NodeRole role) {
+    Member member = name == null ? null : findMember(name);
+    return member != null && member.role() == role;
+  }
+
+  /** Appends {@code nodes}, each with the next id of its role. */
+  public Topology addMembers(List<NodeConfig> nodes) {
+    List<Member> newMembers = new ArrayList<>(members);
+    Map<NodeRole, Integer> newIds = new EnumMap<>(NodeRole.class);
+    newIds.putAll(nextIds);
+    for (NodeConfig node : nodes) {
+      newMembers.add(Member.fromConfig(newIds.merge(node.role(), 1, Integer::sum) - 1, node));
+    }
+    return new Topology(version, newMembers, newIds);
+  }
+
+  /** Removes the nodes with {@code names}. No later node gets their ids. */
+  public Topology removeMembers(Set<String> names) {
+    return new Topology(
+        version, members.stream().filter(it -> !names.contains(it.name())).toList(), nextIds);
+  }
+
+  /** Applies {@code update} to the node {@code name}, if it is a member. */
+  public Topology updateMember(String name, UnaryOperator<Member> update) {
+    return updateMembers(member -> member.name().equals(name) ? update.apply(member) : member);
+  }
+
+  /** Applies {@code update} to all nodes, and validates only the result. */
+  public Topology updateMembers(UnaryOperator<Member> update) {
+    return new Topology(version, members.stream().map(update).toList(), nextIds);
+  }
+
+  public Topology withVersion(long newVersion) {
+    return new Topology(newVersion, members, nextIds);
+  }
+
+  /** Returns {@code file} with these members as its nodes. */
+  public ClusterConfig applyTo(ClusterConfig file) {
+    return file.withNodes(members.stream().map(member -> member.toConfig(file)).toList());
+  }
+
+  private static void checkParents(List<Member> members) {
+    Set<String> rootedRelayNames = new HashSet<>();
+    List<Member> unrooted = new ArrayList<>(members);
+    unrooted.removeIf(member -> member.role() != NodeRole.RELAY && member.parents().isEmpty());
+    while (!unrooted.isEmpty()) {
+      List<Member> level =
+          unrooted.stream()
+              .filter(it -> it.role() == NodeRole.RELAY)
+              .filter(it -> rootedRelayNames.containsAll(it.parents()))
+              .toList();
+      if (level.isEmpty()) {
+        throw new IllegalArgumentException(
+            "the parents %s of %s are not all relays, or form a cycle"
+                .formatted(unrooted.getFirst().parents(), unrooted.getFirst().name()));
+      }
+      level.forEach(member -> rootedRelayNames.add(member.name()));
+      unrooted.removeIf(member -> rootedRelayNames.contains(member.name()));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package org.bilbrook.server.node.topology;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.registry.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.registry.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.registry.TopologyDocumentDecoder;
+import org.bilbrook.protocol.sbe.registry.TopologyDocumentEncoder;
+import org.bilbrook.server.node.config.NodeRole;
+
+/** Converts between a {@link Topology} and its document in the log. */
+public final class TopologyCodec {
+  /** The role of each value of a {@code role} field. */
+  private static final List<NodeRole> ROLES =
+      List.of(NodeRole.REPLICA, NodeRole.INGRESS, NodeRole.RELAY);
+
+  private TopologyCodec() {}
+
+  public static byte[] encodeTopology(Topology topology) {
+    var buffer = new ExpandableArrayBuffer();
+    var encoder =
+        new TopologyDocumentEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder());
+    encoder.topologyVersion(topology.version());
+    var roles = encoder.rolesCount(ROLES.size());
+    ROLES.forEach(role -> roles.next().nextId(topology.nextIds().getOrDefault(role, 0)));
+    var entries = encoder.membersCount(topology.members().size());
+    for (Member member : topology.members()) {
+      entries
+          .next()
+          .nodeId(member.id())
+          .role((short) ROLES.indexOf(member.role()))
+          .basePort(member.location().basePort())
+          .threadCount(member.location().threadCount())
+          .isDrained((short) (member.isDrained() ? 1 : 0))
+          .name(member.name())
+          .host(member.location().host())
+          .zone(member.location().zone())
+          .parents(String.join(" ", member.parents()))
+          .configuredParents(String.join(" ", member.configuredParents()));
+    }
+    return Arrays.copyOf(buffer.byteArray(), encoder.limit());
+  }
+
+  /** Decodes {@code content}, or throws {@link FormatException}. */
+  public static Topology decodeTopology(byte[] content) {
+    var buffer = new UnsafeBuffer(content);
+    int templateId = MessageSchema.REGISTRY.readTemplateId(buffer, 0, content.length);
+    if (templateId != TopologyDocumentDecoder.TEMPLATE_ID) {
+      throw new FormatException("the topology has unknown templateId " + templateId);
+    }
+    try {
+      var decoder =
+          new TopologyDocumentDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
+      Map<NodeRole, Integer> nextIds = new EnumMap<>(NodeRole.class);
+      for (var role : decoder.roles()) {
+        nextIds.put(ROLES.get(nextIds.size()), role.nextId());
+      }
+      nextIds.values().removeIf(nextId -> nextId == 0);
+      List<Member> members = new ArrayList<>();
+      for (var entry : decoder.members()) {
+        members.add(decodeMember(entry));
+      }
+      return new Topology(decoder.topologyVersion(), members, nextIds);
+    } catch (IndexOutOfBoundsException | NegativeArraySizeException | IllegalArgumentException e) {
+      throw new FormatException("the topology is malformed: " + e.getMessage());
+    }
+  }
+
+  /** Splits names that are separated by spaces. */
+  public static List<String> splitNames(String text) {
+    return text.isEmpty() ? List.of() : List.of(text.split(" "));
+  }
+
+  /** Reads the text fields in schema order. */
+  private static Member decodeMember(TopologyDocumentDecoder.MembersDecoder entry) {
+    return new Member(
+        entry.nodeId(),
+        entry.name(),
+        ROLES.get(entry.role()),
+        new Location(entry.host(), entry.basePort(), entry.zone(), entry.threadCount()),
+        splitNames(entry.parents()),
+        splitNames(entry.configuredParents()),
+        entry.isDrained() != 0);
+  }
+}

@@ -1,0 +1,130 @@
+package org.bilbrook.server.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.node.topology.Member;
+import org.bilbrook.server.node.topology.Topology;
+import org.bilbrook.server.node.topology.TopologyCodec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects a replica's {@link LiveTopology} with its log, on the sequencer's thread. */
+final class TopologyLog {
+  private static final Logger LOG = LoggerFactory.getLogger(TopologyLog.class);
+
+  private record PendingChange(long version, CompletableFuture<Boolean> result) {}
+
+  private final @Nullable LiveTopology live;
+  private final Topology fileTopology;
+  private final List<PendingChange> pendingChanges = new ArrayList<>();
+  private Topology appliedTopology;
+  private long appliedEpoch;
+
+  /** The leader's topology with all of its changes, committed or not. */
+  private Topology proposedTopology;
+
+  private long writtenVersion;
+
+  /** {@code live} is null for a sequencer outside a cluster, whose sources choose their ids. */
+  TopologyLog(@Nullable LiveTopology live) {
+    this.live = live;
+    fileTopology = live == null ? Topology.EMPTY : Topology.fromCluster(live.getFile());
+    appliedTopology = fileTopology;
+    proposedTopology = fileTopology;
+  }
+
+  /**
+   * Returns the permanent id of an ingress's worker, or {@link SourceLink#UNKNOWN_SOURCE_ID} if the
+   * ingress is no member. The worker derives {@code announcedId} from its own cluster file.
+   */
+  int resolveSourceId(@Nullable String ingressName, int announcedId) {
+    if (live == null) {
+      return announcedId;
+    }
+    Member member = ingressName == null ? null : appliedTopology.findMember(ingressName);
+    return member == null || member.role() != NodeRole.INGRESS
+        ? SourceLink.UNKNOWN_SOURCE_ID
+        : member.getSourceId(Math.floorMod(announcedId, ClusterConfig.MAX_THREAD_COUNT));
+  }
+
+  /** Publishes the topology of the applied log, and returns whether it has changed. */
+  @SuppressWarnings("ReferenceEquality") // The state replaces the instance at each change.
+  boolean publishTopology(long epoch, Topology logged) {
+    Topology topology = logged.version() == 0 ? fileTopology : logged;
+    if (live == null || (topology == appliedTopology && epoch == appliedEpoch)) {
+      return false;
+    }
+    logChanges(topology);
+    appliedTopology = topology;
+    appliedEpoch = epoch;
+    live.adoptTopology(epoch, topology);
+    pendingChanges.removeIf(it -> it.version <= topology.version() && completeChange(it, true));
+    return true;
+  }
+
+  void onLeadershipGained() {
+    proposedTopology = appliedTopology;
+    writtenVersion = appliedTopology.version();
+  }
+
+  void onLeadershipLost() {
+    pendingChanges.removeIf(it -> completeChange(it, false));
+  }
+
+  /** Applies the next submitted change to the proposed topology, or refuses it on a follower. */
+  void pollChange(boolean isLeader) {
+    LiveTopology.Change change = live == null ? null : live.pollChange();
+    if (change == null) {
+      return;
+    }
+    if (!isLeader) {
+      change.result().complete(false);
+      return;
+    }
+    try {
+      Topology updated = change.update().apply(proposedTopology);
+      if (proposedTopology.version() == 0 || !updated.equals(proposedTopology)) {
+        proposedTopology = updated.withVersion(proposedTopology.version() + 1);
+      }
+      pendingChanges.add(new PendingChange(proposedTopology.version(), change.result()));
+      pendingChanges.removeIf(
+          it -> it.version <= appliedTopology.version() && completeChange(it, true));
+    } catch (IllegalArgumentException e) {
+      change.result().completeExceptionally(e);
+    }
+  }
+
+  /** Writes the proposed topology if it is new, and the entry has space for it. */
+  void writeChanges(ControlWriter control) {
+    if (proposedTopology.version() > writtenVersion
+        && control.tryWriteTopology(TopologyCodec.encodeTopology(proposedTopology))) {
+      writtenVersion = proposedTopology.version();
+    }
+  }
+
+  private static boolean completeChange(PendingChange change, boolean isCommitted) {
+    change.result.complete(isCommitted);
+    return true;
+  }
+
+  private void logChanges(Topology topology) {
+    String changes =
+        topology.members().stream()
+            .filter(it -> !it.equals(appliedTopology.findMember(it.name())))
+            .map(Member::describeState)
+            .collect(Collectors.joining("; "));
+    if (!changes.isEmpty() || topology.members().size() != appliedTopology.members().size()) {
+      LOG.info(
+          "Topology version {} has {} nodes; added or changed: {}",
+          topology.version(),
+          topology.members().size(),
+          changes);
+    }
+  }
+}
