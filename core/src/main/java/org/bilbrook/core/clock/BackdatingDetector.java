@@ -111,11 +111,6 @@ public final class BackdatingDetector {
     return excessNs > 0 ? recentOverlapsNs.getMedian() : 0;
   }
 
-  /** Resumes from a record that has no {@link #getMinShiftNs()}. */
-  void restoreState(double restoredExcessNs) {
-    restoreState(restoredExcessNs, restoredExcessNs / 2);
-  }
-
   /** Resumes from another session's {@link #getExcessNs()} and {@link #getMinShiftNs()}. */
   void restoreState(double restoredExcessNs, double minShiftNs) {
     excessNs = restoredExcessNs;

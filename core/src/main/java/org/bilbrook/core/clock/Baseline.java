@@ -1,117 +1,323 @@
 package org.bilbrook.core.clock;
 
 /**
- * Weighted long-run means of a gateway's blocks. A block counts only after up to 4 s, so that the
- * start of a drift can still be discarded when it is detected.
+ * Divides the offset that an {@link OffsetFilter} tracks into a long-run mean on the shortest path
+ * seen, the <i>baseline</i>, the clock's <i>slew</i> from it, and the path's change. The leader
+ * divides the baseline between clock and path. The slew needs no such division, so it is corrected
+ * on any path.
+ *
+ * <p>A queue moves the offset by no more than it moves the half round trip, here the <i>delay</i>.
+ * The slew is therefore measured while the delay is the usual one. Otherwise it follows the host's
+ * own clocks, within the range that the change of the delay leaves.
  */
 final class Baseline {
-  private static final int MAX_PERIOD_BLOCK_COUNT = 40;
+  /** The variance of a synchronized clock around its baseline. */
+  private static final double WANDER_VARIANCE = Numbers.square(3_500);
 
-  private final Sums counted = new Sums();
-  private final Sums previousPeriod = new Sums();
-  private final Sums currentPeriod = new Sums();
-  private long blockCount;
-  private long periodEnd;
+  /** At this many deviations of wander and noise, a drift is as likely as they are. */
+  private static final double DRIFT_SCORE = 5;
 
-  private static final class Sums {
-    double weight;
-    double offset;
-    double delay;
-    double medianDelay;
-    double commonDelay;
-    double variance;
+  /**
+   * The filter assumes independent blocks, and so understates its variance by about this factor.
+   */
+  private static final double VARIANCE_FACTOR = 3;
 
-    void moveTo(Sums target) {
-      target.weight += weight;
-      target.offset += offset;
-      target.delay += delay;
-      target.medianDelay += medianDelay;
-      target.commonDelay += commonDelay;
-      target.variance += variance;
-      clear();
-    }
+  /** The range of the slew is widened by this many of the filter's deviations. */
+  private static final double RANGE_SCORE = 8;
 
-    void clear() {
-      weight = 0;
-      offset = 0;
-      delay = 0;
-      medianDelay = 0;
-      commonDelay = 0;
-      variance = 0;
-    }
+  /** A lower rate between a host's clocks, beyond the usual one, can be its oscillator's. */
+  private static final double MIN_LOCAL_DRIFT_RATE = 10e-6;
+
+  /** A larger slew that the host's clocks confirm is a drift, however noisy the path is. */
+  private static final double MAX_LOCAL_WANDER_NS = 50_000;
+
+  /** No daemon adjusts a raw clock, so a larger sudden change against it is the path's. */
+  private static final double MAX_RAW_CHANGE_NS = 12_000;
+
+  /** A moving clock shortens one direction at once, and the other's floor follows within this. */
+  private static final int MIN_SHORTER_BLOCK_COUNT = 8;
+
+  /** A baseline whose error is known this precisely is kept when the route becomes shorter. */
+  private static final double MAX_RESOLVED_DEVIATION_NS = 5_000;
+
+  /** A longer delay that is steady for this long is a route's. */
+  private static final int MIN_ROUTE_BLOCK_COUNT = 200;
+
+  /** A block whose delay is this many deviations from the usual one does not measure the slew. */
+  private static final double USUAL_DELAY_SCORE = 6;
+
+  /** Keeps a slew in the first blocks from passing for noise. */
+  private static final int PRIOR_SCATTER_BLOCK_COUNT = 12;
+
+  private static final double RECENT_GAIN = 1.0 / 8;
+  private static final double LONG_RUN_GAIN = 1.0 / 64;
+
+  // Weighted means of the filter's outputs, and of the envelope's distance from them.
+  private double offsetNs;
+  private double delayNs;
+  private double queueingNs;
+  private double softnessNs;
+  private double noiseVariance;
+  private double offsetBiasNs;
+  private double delayBiasNs;
+  private double weightSum;
+  private double gain;
+  private double inheritedDelayNs = Double.POSITIVE_INFINITY;
+
+  // The distance of the latest other route from the baseline's.
+  private double routeOffsetNs;
+  private double routeDelayNs;
+
+  private double slewNs;
+  private double slewNoiseVariance;
+
+  /** The part of the slew that the host's own clocks have shown. */
+  private double localSlewNs;
+
+  /** How far the clock can have moved unobserved since the slew was last measured. */
+  private double unobservedNs;
+
+  private double usualLocalRate;
+  private double recentLocalRate;
+  private double recentDelayNs;
+  private double delayScatterNs;
+  private int shorterBlockCount;
+
+  // The least half round trip of a block, before and during the latest run of shorter blocks.
+  private double minBlockDelayNs = Double.POSITIVE_INFINITY;
+  private double minShorterDelayNs = Double.POSITIVE_INFINITY;
+
+  /** Whether the leader has measured the clock's error at this baseline. */
+  private boolean isResolved;
+
+  private int steadyBlockCount;
+
+  // The last block's offset, and its weight as a measurement of the slew.
+  private double blockOffsetNs;
+  private double blockWeight;
+
+  /** Sets the delay of the previous session. For a time, any excess over it may be a queue. */
+  void inheritDelay(double previousDelayNs) {
+    inheritedDelayNs = previousDelayNs;
   }
 
-  void reset() {
-    counted.clear();
-    discardRecentBlocks();
-    blockCount = 0;
-    periodEnd = 0;
+  /** Records the leader's estimate of the clock's error at this baseline. */
+  void setEstimate(double errorNs, double deviationNs) {
+    isResolved = deviationNs < Math.min(MAX_RESOLVED_DEVIATION_NS, Math.abs(errorNs) / 3);
   }
 
-  void discardRecentBlocks() {
-    previousPeriod.clear();
-    currentPeriod.clear();
+  /** Returns how much of the baseline's delay may be a standing queue. */
+  double getSuspectedQueueNs() {
+    return Math.max(0, delayNs - inheritedDelayNs - MAX_RAW_CHANGE_NS);
+  }
+
+  /** Returns whether the means rest on only a few blocks. */
+  boolean isForming() {
+    return gain > LONG_RUN_GAIN;
+  }
+
+  /** Advances the slew by {@code localChangeNs}, the stamping clock's against the base clock. */
+  void predictSlew(double localChangeNs, double elapsedNs, long blockCount) {
+    if (!(elapsedNs > 0)) {
+      return;
+    }
+    double rate = localChangeNs / elapsedNs;
+    recentLocalRate += Math.max(RECENT_GAIN, 1.0 / blockCount) * (rate - recentLocalRate);
+    double driftShare =
+        blockCount * RECENT_GAIN <= 1
+            ? 0
+            : 1
+                - Numbers.computeInlierWeight(
+                    recentLocalRate - usualLocalRate, 2 * MIN_LOCAL_DRIFT_RATE);
+    usualLocalRate += (1 - driftShare) * (rate - usualLocalRate) / Math.min(blockCount, 1024);
+    double changeNs = driftShare * (rate - usualLocalRate) * elapsedNs;
+    slewNs += changeNs;
+    localSlewNs += changeNs;
+    unobservedNs += MIN_LOCAL_DRIFT_RATE * elapsedNs;
+  }
+
+  /** Returns the slew that the block shows, or the possible one nearest to {@code priorNs}. */
+  private double measureSlewNs(OffsetFilter filter, double symmetricOffsetNs, double priorNs) {
+    double measuredNs = symmetricOffsetNs - offsetNs - routeOffsetNs;
+    double rangeNs =
+        computeDelayChangeNs(filter)
+            + 2 * getSuspectedQueueNs()
+            + RANGE_SCORE * Math.sqrt(noiseVariance + filter.getSymmetricVariance());
+    double pathNs = Numbers.clampMagnitude(measuredNs - priorNs, rangeNs);
+    return measuredNs - (1 - computeBlockWeight(filter)) * pathNs;
   }
 
   /**
-   * Adds a block, whose offset and delay are net of the common shift and have {@code variance}.
+   * Adds a block.
    *
-   * @return the block's share of the weight of all blocks
+   * @param peerDeviationNs the deviation of the other firms' slews
+   * @param isBaseSteady whether the base clock is raw, and causality has not shown it to jump
    */
-  double addBlock(
-      double offsetNs, double delayNs, double variance, RouteTracker routes, double commonDelayNs) {
-    double weight = 1 / variance;
-    currentPeriod.weight += weight;
-    currentPeriod.offset += weight * offsetNs;
-    currentPeriod.delay += weight * delayNs;
-    currentPeriod.medianDelay += weight * routes.getFirstMedianNs();
-    currentPeriod.commonDelay += weight * commonDelayNs;
-    currentPeriod.variance += weight * weight * variance;
-    double recentWeight = previousPeriod.weight + currentPeriod.weight;
-    double share = weight / (counted.weight + recentWeight);
-    blockCount++;
-    if (recentWeight > 4 * counted.weight) {
-      previousPeriod.moveTo(counted);
-      currentPeriod.moveTo(counted);
-    } else if (blockCount >= periodEnd) {
-      periodEnd = blockCount + Math.min(MAX_PERIOD_BLOCK_COUNT, blockCount / 4);
-      previousPeriod.moveTo(counted);
-      currentPeriod.moveTo(previousPeriod);
+  void addBlock(
+      OffsetFilter filter, double symmetricOffsetNs, double peerDeviationNs, boolean isBaseSteady) {
+    if (filter.getBlockCount() == 1) {
+      offsetNs = symmetricOffsetNs;
+      delayNs = filter.getDelayNs();
+      recentDelayNs = delayNs;
+      noiseVariance = filter.getSymmetricVariance();
     }
-    return share;
+    if (filter.getBlockCount() > 2 * MIN_ROUTE_BLOCK_COUNT) {
+      inheritedDelayNs = Double.POSITIVE_INFINITY;
+    }
+    selectRoute(filter, symmetricOffsetNs, isBaseSteady);
+    slewNs = measureSlewNs(filter, symmetricOffsetNs, slewNs);
+    blockOffsetNs = symmetricOffsetNs;
+    blockWeight = computeBlockWeight(filter);
+    unobservedNs *= 1 - blockWeight;
+    double variance =
+        Math.max(
+            VARIANCE_FACTOR * filter.getSymmetricVariance()
+                + noiseVariance
+                + Numbers.square(3 * delayScatterNs)
+                + Numbers.square(softnessNs / 2),
+            Numbers.square(peerDeviationNs) - 2 * WANDER_VARIANCE);
+    slewNoiseVariance += blockWeight * (variance - slewNoiseVariance);
+    updateMeans(filter, symmetricOffsetNs, isBaseSteady);
   }
 
-  /** Adds {@code distanceNs} to the offset of every block so far. */
-  void moveOffset(double distanceNs) {
-    counted.offset += counted.weight * distanceNs;
-    previousPeriod.offset += previousPeriod.weight * distanceNs;
-    currentPeriod.offset += currentPeriod.weight * distanceNs;
+  /** Returns the posterior mean of the slew, which is either wander or a drift of any size. */
+  double estimateSlewNs(double symmetricOffsetNs) {
+    double currentNs = slewNs + blockWeight * (symmetricOffsetNs - blockOffsetNs);
+    return currentNs * computeGain(computeWanderProbability(currentNs, WANDER_VARIANCE));
   }
 
-  long getBlockCount() {
-    return blockCount;
+  /** Returns the slew as far as this block has measured it, which is about 0 behind a queue. */
+  double computeVoteNs(OffsetFilter filter, double symmetricOffsetNs) {
+    double voteNs = measureSlewNs(filter, symmetricOffsetNs, 0);
+    return voteNs * computeGain(computeWanderProbability(voteNs, WANDER_VARIANCE));
+  }
+
+  /** Returns the posterior variance of the slew. */
+  double computeSlewVariance() {
+    double probability = computeWanderProbability(slewNs, WANDER_VARIANCE);
+    return computeGain(probability) * slewNoiseVariance
+        + probability * (1 - probability) * Numbers.square(slewNs * (1 - computeGain(1)));
   }
 
   double getOffsetNs() {
-    return counted.offset / counted.weight;
+    return offsetNs + offsetBiasNs;
   }
 
-  double getOffsetVariance() {
-    return counted.variance / counted.weight / counted.weight;
-  }
-
-  /** Returns the half round trip, weighted like the offset and so with the same noise. */
   double getDelayNs() {
-    return counted.delay / counted.weight;
+    return delayNs + delayBiasNs;
   }
 
-  /** Returns the part of the half round trip that the worker's gateways shared. */
-  double getCommonDelayNs() {
-    return counted.commonDelay / counted.weight;
+  /** Returns the standard deviation of the error of {@link #getOffsetNs()}. */
+  double getNoiseNs() {
+    return Math.sqrt(noiseVariance);
   }
 
-  /** Returns the half round trip of a typical block. */
-  double getMedianDelayNs() {
-    return counted.medianDelay / counted.weight;
+  /** Returns about 1 if the delay and its noise are the usual ones, and about 0 behind a queue. */
+  private double computeBlockWeight(OffsetFilter filter) {
+    double excessNs =
+        computeDelayChangeNs(filter)
+            + 2 * getSuspectedQueueNs()
+            + Math.sqrt(filter.getSymmetricVariance());
+    double ratio =
+        Numbers.square(excessNs / USUAL_DELAY_SCORE) / (WANDER_VARIANCE / 4 + noiseVariance);
+    return Math.max(0, 1 - ratio);
+  }
+
+  private double computeDelayChangeNs(OffsetFilter filter) {
+    return Math.abs(filter.getDelayNs() - delayNs - routeDelayNs)
+        + Math.max(0, Math.abs(filter.getQueueingNs()) - 3 * queueingNs);
+  }
+
+  private void selectRoute(OffsetFilter filter, double symmetricOffsetNs, boolean isBaseSteady) {
+    double deviationNs = Math.sqrt(filter.getSymmetricVariance());
+    double delayChangeNs = filter.getDelayNs() - recentDelayNs;
+    recentDelayNs += RECENT_GAIN * delayChangeNs;
+    delayScatterNs +=
+        Math.max(LONG_RUN_GAIN, 1.0 / (PRIOR_SCATTER_BLOCK_COUNT + filter.getBlockCount()))
+            * (Math.min(Math.abs(delayChangeNs), 3 * (delayScatterNs + getNoiseNs()))
+                - delayScatterNs);
+
+    boolean isSteady = Math.abs(delayChangeNs) < RANGE_SCORE * deviationNs;
+    steadyBlockCount = isSteady && blockWeight < 0.5 ? steadyBlockCount + 1 : 0;
+    double changeNs = Math.abs(measureSlewNs(filter, symmetricOffsetNs, slewNs) - slewNs);
+    double pathNs = symmetricOffsetNs - offsetNs - slewNs;
+    double excessNs = filter.getDelayNs() - delayNs;
+    double toleranceNs = MAX_RAW_CHANGE_NS + unobservedNs + DRIFT_SCORE * getNoiseNs();
+    if (Math.abs(pathNs) + Math.abs(excessNs) < toleranceNs
+        || (Math.abs(excessNs) < toleranceNs
+            && Math.abs(routeDelayNs) > 2 * toleranceNs
+            && !isBaseSteady)) {
+      routeOffsetNs = 0;
+      routeDelayNs = 0;
+    } else if (steadyBlockCount >= MIN_ROUTE_BLOCK_COUNT
+        || (isBaseSteady && changeNs > toleranceNs)) {
+      routeOffsetNs = pathNs;
+      routeDelayNs = excessNs;
+      steadyBlockCount = 0;
+    }
+  }
+
+  private void updateMeans(OffsetFilter filter, double symmetricOffsetNs, boolean isBaseSteady) {
+    double variance = filter.getSymmetricVariance();
+    double excessNs = filter.getDelayNs() - delayNs;
+    if (confirmShorterPath(filter) && !(isResolved && isBaseSteady)) {
+      // The earlier blocks had a queue, whose changes of direction have passed for a slew.
+      weightSum = 0;
+      slewNs -= Numbers.clampMagnitude(slewNs - localSlewNs, -2 * excessNs);
+      slewNs = isBaseSteady ? slewNs : measureSlewNs(filter, symmetricOffsetNs, slewNs);
+      routeOffsetNs = 0;
+      routeDelayNs = 0;
+    }
+    double offsetGapNs = filter.getEnvelopeAsymmetryNs() - filter.getAsymmetryNs();
+    double delayGapNs = filter.getEnvelopeDelayNs() - filter.getDelayNs();
+    double pathNs = symmetricOffsetNs - offsetNs - slewNs;
+    double weight =
+        1
+            / (variance
+                + WANDER_VARIANCE
+                + Numbers.square(computeDelayChangeNs(filter))
+                + pathNs * pathNs
+                + Numbers.square(delayGapNs / 7));
+    weightSum += weight;
+    gain = routeOffsetNs == 0 ? weight / weightSum : 0;
+    // A narrower limit than that of the posterior, so that the mean absorbs little of a slow drift.
+    double wanderNs = slewNs * computeWanderProbability(slewNs, WANDER_VARIANCE / 3);
+    offsetNs += gain * (pathNs + wanderNs);
+    slewNs -= gain * wanderNs;
+    delayNs += gain * excessNs;
+    queueingNs += gain * (Math.abs(filter.getQueueingNs()) - queueingNs);
+    softnessNs += gain * (filter.getSoftnessNs() - softnessNs);
+    offsetBiasNs += gain * (offsetGapNs - offsetBiasNs);
+    delayBiasNs += gain * (delayGapNs - delayBiasNs);
+    noiseVariance += gain * (variance + Numbers.square(offsetGapNs / 4) - noiseVariance);
+  }
+
+  /**
+   * Returns whether the path has become shorter than the baseline's. A fast slew also lowers the
+   * filter's delay, but not the round trip of any block.
+   */
+  private boolean confirmShorterPath(OffsetFilter filter) {
+    double savingNs = delayNs - filter.getDelayNs();
+    minShorterDelayNs = Math.min(minShorterDelayNs, filter.getDelayNs() + filter.getQueueingNs());
+    if (savingNs > 2 * Math.sqrt(filter.getSymmetricVariance() + WANDER_VARIANCE)
+        && filter.getQueueingNs() - 2 * queueingNs < savingNs / 2) {
+      return ++shorterBlockCount >= MIN_SHORTER_BLOCK_COUNT
+          && minShorterDelayNs < Math.max(minBlockDelayNs, delayNs) - savingNs / 4;
+    }
+    shorterBlockCount = 0;
+    minBlockDelayNs = Math.min(minBlockDelayNs, minShorterDelayNs);
+    minShorterDelayNs = Double.POSITIVE_INFINITY;
+    return false;
+  }
+
+  private double computeGain(double wanderProbability) {
+    return 1 - wanderProbability * slewNoiseVariance / (WANDER_VARIANCE + slewNoiseVariance);
+  }
+
+  private double computeWanderProbability(double distanceNs, double wanderVariance) {
+    return Numbers.computeInlierWeight(
+            distanceNs, DRIFT_SCORE * Math.sqrt(wanderVariance + slewNoiseVariance))
+        * Numbers.computeInlierWeight(
+            Numbers.clampToward(localSlewNs, distanceNs), MAX_LOCAL_WANDER_NS);
   }
 }

@@ -43,21 +43,11 @@ final class CausalBracket {
     return gapNs;
   }
 
-  void clear() {
-    minNs = Double.NEGATIVE_INFINITY;
-    maxNs = Double.POSITIVE_INFINITY;
-  }
-
   double getMinNs() {
     return minNs;
   }
 
   double getMaxNs() {
     return maxNs;
-  }
-
-  /** Returns the radius around {@code centreNs} that covers the interval. */
-  double getRadiusNs(double centreNs) {
-    return Math.max(maxNs - centreNs, centreNs - minNs);
   }
 }

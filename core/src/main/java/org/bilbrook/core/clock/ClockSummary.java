@@ -15,8 +15,7 @@ import org.agrona.DirectBuffer;
  * @param jitterKnotsNs {@link #KNOT_COUNT} strictly increasing quantiles of the zero-mean jitter,
  *     at probabilities i/32; callers must not modify the array
  * @param offsetDeviationNs standard deviation of the correction's error
- * @param outlierDeviationNs the same, if the clock is an outlier that its path hides. It sets the
- *     published tails
+ * @param slewDeviationNs the part of that which is due to a movement of the clock
  * @param ordersPerSecond recent order rate
  * @param backdatingExcessNs how much earlier than its probes the gateway stamps orders; 0 unless
  *     {@code underlyingStatus} is {@link ClockStatus#BACKDATING}. The correction does not include
@@ -32,7 +31,7 @@ public record ClockSummary(
     ClockStatus underlyingStatus,
     int[] jitterKnotsNs,
     int offsetDeviationNs,
-    int outlierDeviationNs,
+    int slewDeviationNs,
     double ordersPerSecond,
     int backdatingExcessNs,
     boolean isPenaltyWaived,
@@ -41,8 +40,9 @@ public record ClockSummary(
   public static final int KNOT_COUNT = 33;
   public static final int ENCODED_LENGTH =
       28 + Integer.BYTES * KNOT_COUNT + PathEvidence.ENCODED_LENGTH + ClockHistory.ENCODED_LENGTH;
-  private static final byte VERSION = 5;
+  private static final byte VERSION = 6;
   private static final double MIN_PENALTY_GROWTH_FACTOR = 1.25;
+  private static final double MIN_URGENT_LEAD_NS = 50_000;
 
   public ClockSummary {
     if (jitterKnotsNs.length != KNOT_COUNT) {
@@ -51,7 +51,7 @@ public record ClockSummary(
     }
   }
 
-  /** Creates a summary whose {@code underlyingStatus} equals {@code status}, without wide tails. */
+  /** Creates a summary whose {@code underlyingStatus} equals {@code status}, without a slew. */
   public ClockSummary(
       int gatewayId,
       ClockStatus status,
@@ -88,7 +88,7 @@ public record ClockSummary(
         underlyingStatus,
         jitterKnotsNs,
         offsetDeviationNs,
-        outlierDeviationNs,
+        slewDeviationNs,
         ordersPerSecond,
         backdatingExcessNs,
         isPenaltyWaived,
@@ -96,18 +96,16 @@ public record ClockSummary(
         newHistory);
   }
 
-  /**
-   * Returns whether the clock is degraded, and needs a much larger penalty than {@code previous}.
-   */
-  public boolean needsLargerPenaltyThan(ClockSummary previous) {
-    return underlyingStatus.isDegraded()
-        && (underlyingStatus != previous.underlyingStatus
-            || estimateLeadNs() > MIN_PENALTY_GROWTH_FACTOR * previous.estimateLeadNs());
+  /** Returns whether the clock has a new flag, or needs a much larger penalty than before. */
+  public boolean isUrgentAfter(ClockSummary previous) {
+    return (underlyingStatus.isDegraded() && underlyingStatus != previous.underlyingStatus)
+        || estimateLeadNs()
+            > Math.max(MIN_URGENT_LEAD_NS, MIN_PENALTY_GROWTH_FACTOR * previous.estimateLeadNs());
   }
 
   /** Returns a measure of how early the gateway's times can be. */
   private double estimateLeadNs() {
-    return 2.0 * offsetDeviationNs + backdatingExcessNs - jitterKnotsNs[1];
+    return 2.0 * slewDeviationNs + backdatingExcessNs - jitterKnotsNs[1];
   }
 
   /** Returns {@link #ENCODED_LENGTH} bytes. */
@@ -115,7 +113,7 @@ public record ClockSummary(
     ByteBuffer output = ByteBuffer.allocate(ENCODED_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
     output.put(VERSION).put((byte) status.getCode()).put((byte) underlyingStatus.getCode());
     output.putInt(gatewayId);
-    output.putInt(offsetDeviationNs).putInt(outlierDeviationNs);
+    output.putInt(offsetDeviationNs).putInt(slewDeviationNs);
     output.putDouble(ordersPerSecond).putInt(backdatingExcessNs);
     output.put((byte) (isPenaltyWaived ? 1 : 0));
     for (int knotNs : jitterKnotsNs) {
@@ -133,7 +131,7 @@ public record ClockSummary(
     ClockStatus underlyingStatus = ClockStatus.fromCode(input.get());
     int gatewayId = input.getInt();
     int offsetDeviationNs = input.getInt();
-    int outlierDeviationNs = input.getInt();
+    int slewDeviationNs = input.getInt();
     double ordersPerSecond = input.getDouble();
     int backdatingExcessNs = input.getInt();
     boolean isPenaltyWaived = input.get() != 0;
@@ -147,7 +145,7 @@ public record ClockSummary(
         underlyingStatus,
         knotsNs,
         offsetDeviationNs,
-        outlierDeviationNs,
+        slewDeviationNs,
         ordersPerSecond,
         backdatingExcessNs,
         isPenaltyWaived,

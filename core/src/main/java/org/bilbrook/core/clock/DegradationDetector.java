@@ -1,11 +1,13 @@
 package org.bilbrook.core.clock;
 
 /**
- * Decides whether a clock has left its reported bound or become too noisy, and when it recovers.
+ * Labels a clock that has left its reported bound or become too noisy, for the firm and the
+ * operator. No correction, bound or penalty depends on the label, except under
+ * strict_reported_bounds.
  */
 final class DegradationDetector {
   /** An estimated error below this many times max_clock_deviation is not flagged. */
-  static final double HARMLESS_DEVIATION_COUNT = 1.5;
+  private static final double HARMLESS_DEVIATION_COUNT = 1.5;
 
   /** Allowance for the estimate's own error before a reading counts as outside the bound. */
   private static final double MIN_SLACK_NS = 10_000;
@@ -21,16 +23,11 @@ final class DegradationDetector {
   private static final double REFUTATION_DECAY_NS = 2e9;
   private static final long RECOVERY_NS = 1_000_000_000;
 
-  /** How long after a refutation declared bounds still allow for a false report. */
-  private static final long WIDE_BOUND_DURATION_NS = 60_000_000_000L;
-
   /** Threshold of the cumulative-sum test on squared residuals, in units of the squared limit. */
   private static final double DEVIATION_THRESHOLD = 40;
 
   private static final double MAX_DEVIATION_INCREMENT = 8;
   private static final double RECOVERY_DEVIATION_SHARE = 0.85;
-
-  final SlowBaseline slowBaseline;
 
   private final double maxDeviationNs;
   private double refutationScore;
@@ -40,40 +37,29 @@ final class DegradationDetector {
   private long lastExcessTimeNs;
   private long lastNoisyTimeNs;
   private boolean isRefuted;
-  private boolean hasRecentRefutation;
   private boolean isNoisy;
 
   DegradationDetector(double maxDeviationNs) {
     this.maxDeviationNs = maxDeviationNs;
-    slowBaseline = new SlowBaseline(HARMLESS_DEVIATION_COUNT * maxDeviationNs);
   }
 
   /** Judges the probe that {@code estimator} has just received. */
   void addProbe(OffsetEstimator estimator, long nowNs, boolean isMarketOffsetKnown) {
     if (previousTimeNs == 0) {
-      lastExcessTimeNs = isRefuted ? nowNs : lastExcessTimeNs;
+      lastExcessTimeNs = nowNs;
       lastNoisyTimeNs = nowNs;
     }
     refutationScore =
         Math.max(0, refutationScore - Math.max(0, nowNs - previousTimeNs) / REFUTATION_DECAY_NS);
     previousTimeNs = nowNs;
-    if (isRefuted) {
-      slowBaseline.addProbe(estimator, isMarketOffsetKnown);
-    }
     if (isMarketOffsetKnown && isOutsideBound(estimator)) {
       refutationScore = Math.min(REFUTATION_COUNT, refutationScore + 1);
       if (isRefuted || refutationScore > REFUTATION_COUNT - 0.5) {
-        // A clock that has kept market time while its peers moved gets only the wider bound.
-        isRefuted |= !estimator.shift.havePeersMoved();
-        hasRecentRefutation = true;
+        isRefuted = true;
         lastExcessTimeNs = nowNs;
       }
     } else if (isMarketOffsetKnown) {
       isRefuted &= nowNs - lastExcessTimeNs < RECOVERY_NS;
-      hasRecentRefutation &= nowNs - lastExcessTimeNs < WIDE_BOUND_DURATION_NS;
-    }
-    if (!isRefuted) {
-      slowBaseline.clearProof();
     }
     previousJitterNs = estimator.getReadingJitterNs();
     if (estimator.jitter.getSampleCount() >= MIN_DEVIATION_SAMPLE_COUNT) {
@@ -85,14 +71,7 @@ final class DegradationDetector {
   void restoreState(ClockHistory history) {
     isRefuted = history.isRefuted();
     isNoisy = history.isNoisy();
-    lastExcessTimeNs = history.refutationTimeNs();
-    hasRecentRefutation = isRefuted || lastExcessTimeNs != 0;
     previousTimeNs = 0;
-  }
-
-  /** Returns {@link ClockHistory#refutationTimeNs()}. */
-  long getRefutationTimeNs() {
-    return hasRecentRefutation ? lastExcessTimeNs : 0;
   }
 
   boolean isRefuted() {
@@ -103,54 +82,35 @@ final class DegradationDetector {
     return isNoisy;
   }
 
-  /** Returns whether declared bounds must hold even if the reported bound is false. */
-  boolean isReportUntrusted() {
-    return hasRecentRefutation || isNoisy;
-  }
-
   private boolean isOutsideBound(OffsetEstimator estimator) {
-    if (isRefuted && (estimator.hasUncorrectedError() || slowBaseline.isStillSlow())) {
-      return true;
-    }
     double boundNs = estimator.getReportedBoundNs();
     double jitterNs = estimator.getReadingJitterNs();
-    boolean isMarketTimeUsed = isRefuted || estimator.isMarketTimeComparable();
-    if (isMarketTimeUsed
+    if (estimator.isMarketTimeComparable()
         && (estimator.getMinErrorNs() + jitterNs > boundNs
             || estimator.getMaxErrorNs() + jitterNs < -boundNs)) {
       return true;
     }
-    if (estimator.jitter.getSampleCount() >= MIN_JITTER_SAMPLE_COUNT
-        && Math.abs(jitterNs) > boundNs
-        && estimator.jitter.getRecentDeviationNs() > Math.max(boundNs, maxDeviationNs / 2)) {
+    // The mean of skewed jitter can be anywhere in the report, so only the range refutes it.
+    if (Math.abs(jitterNs - previousJitterNs) > 2 * (boundNs + MIN_SLACK_NS)
+        && estimator.jitter.getSampleCount() >= MIN_JITTER_SAMPLE_COUNT
+        && estimator.jitter.getRecentDeviationNs() > maxDeviationNs / 2) {
       return true;
     }
     // The estimated error is an inference. It is corrected for whether or not it is flagged, so an
     // error that is harmless by the market's standard is not worth the risk of a false flag.
     double harmlessNs = HARMLESS_DEVIATION_COUNT * maxDeviationNs;
-    double errorNs = estimator.getErrorNs();
-    boolean isShifted =
-        estimator.shift.getDeferredStepNs() != 0
-            || (estimator.shift.isShiftConfirmed() && (isMarketTimeUsed || estimator.hasPeers()));
-    if (Double.isInfinite(boundNs)) {
-      // A clock that reports no bound is held to its own baseline.
-      isShifted &= Math.abs(estimator.shift.getClockShiftNs()) > harmlessNs;
-      return (isRefuted || isShifted) && Math.abs(errorNs) > harmlessNs;
+    boolean hasReport = Double.isFinite(boundNs);
+    double excessNs =
+        Math.abs(estimator.clampToBracket(estimator.getErrorNs(), Double.POSITIVE_INFINITY))
+            - Math.max(harmlessNs, hasReport ? boundNs + MIN_SLACK_NS : 0);
+    if (excessNs <= 0 || isRefuted) {
+      return excessNs > 0;
     }
-    if (isNoisy || estimator.jitter.getRecentDeviationNs() > maxDeviationNs) {
-      // The mean of skewed jitter can be anywhere in the report, so only the range refutes it.
-      return Math.abs(jitterNs - previousJitterNs) > 2 * (boundNs + MIN_SLACK_NS)
-          || ((isRefuted || isShifted)
-              && Math.abs(errorNs)
-                  > Math.max(boundNs + 2 * estimator.getDeviationNs(), harmlessNs));
-    }
-    if (isRefuted || isShifted) {
-      return Math.abs(errorNs + jitterNs) > Math.max(boundNs + MIN_SLACK_NS, harmlessNs);
-    }
-    double readingErrorNs = Math.abs(Numbers.clampMagnitude(errorNs, boundNs / 2) + jitterNs);
-    return estimator.shift.isSettled()
-        && readingErrorNs > harmlessNs
-        && readingErrorNs > boundNs + MIN_SLACK_NS + 2 * estimator.getDeviationNs();
+    // A steady error can be the path's, so only a clock that has also moved is flagged.
+    return estimator.jitter.getSampleCount() >= MIN_DEVIATION_SAMPLE_COUNT
+        && (estimator.isMarketTimeComparable() || estimator.hasPeers())
+        && Math.min(excessNs, Math.abs(estimator.getShiftNs()) - harmlessNs / 2)
+            > 2 * estimator.getSlewDeviationNs();
   }
 
   private void testDeviation(OffsetEstimator estimator, long nowNs) {

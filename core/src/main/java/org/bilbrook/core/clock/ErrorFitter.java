@@ -27,6 +27,7 @@ final class ErrorFitter {
   /**
    * What a fit presumes until the evidence says otherwise.
    *
+   * @param classShares relative weights; only a clock with a tight report can be in the last class
    * @param pathRisk the probability that a group's paths are more uneven than presumed
    * @param sampleDeviationNs the error of a mean beyond its standard error, times its firm count
    * @param maxScatterNs up to this distance from a mean, a clock adds to the mean's standard error
@@ -36,9 +37,9 @@ final class ErrorFitter {
       List<Double> classShares, double pathRisk, double sampleDeviationNs, double maxScatterNs) {}
 
   private static final Prior GOOD_CLOCKS =
-      new Prior(List.of(0.85, 0.05, 0.08, 0.02), 0.02, 12_000, 0);
+      new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 0.02, 12_000, 0);
   private static final Prior TYPICAL_CLOCKS =
-      new Prior(List.of(0.1, 0.15, 0.5, 0.25), 0.5, 50_000, 50_000);
+      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 0.5, 50_000, 50_000);
 
   /** The weight of the presumed shares, in firms. */
   private static final double PRIOR_FIRM_COUNT = 3;
@@ -67,6 +68,10 @@ final class ErrorFitter {
     Mean centre = new Mean(0, 0);
     Mean skew = new Mean(0, 0);
     ZoneBias.Estimate bias = ZoneBias.Estimate.NONE;
+    double falseShiftNs;
+
+    /** The correction that will apply, less {@link #bias}. */
+    double correctionNs;
 
     Gateway(
         ClockSummary summary, ErrorModel model, double vote, double pathVariance, int groupIndex) {
@@ -84,6 +89,26 @@ final class ErrorFitter {
     /** Returns the baseline less the bias of the zone's time source. */
     double getBaselineNs() {
       return summary.path().baselineNs() - bias.valueNs();
+    }
+
+    /** Computes the posterior, if the centre and the skew together have {@code sharedVariance}. */
+    void computePosterior(double sharedVariance, double[] shares, double[] skewShares) {
+      model.computePosterior(
+          getBaselineNs() - centre.valueNs - skew.valueNs,
+          skew.valueNs,
+          pathVariance + sharedVariance,
+          shares,
+          skewShares);
+    }
+
+    /**
+     * Returns the variance of the normal distribution that resembles what the correction leaves.
+     */
+    double computeResidualVariance(double originNs) {
+      // One standard deviation on each side of a normal distribution's median.
+      double lowNs = model.findQuantileNs(0.16) - correctionNs - originNs;
+      double highNs = model.findQuantileNs(0.84) - correctionNs - originNs;
+      return (lowNs * lowNs + highNs * highNs) / 2;
     }
   }
 
@@ -135,7 +160,10 @@ final class ErrorFitter {
 
   /** Returns an estimate for each gateway that has a baseline, by gateway identifier. */
   static Map<Integer, MarketFit.Estimate> estimateErrors(
-      Collection<ClockSummary> summaries, Set<Integer> referenceIds) {
+      Collection<ClockSummary> summaries,
+      Set<Integer> referenceIds,
+      long marketOffsetNs,
+      long commonShiftNs) {
     List<PathGroup> groups =
         PathGroup.findGroups(
             summaries.stream()
@@ -143,34 +171,51 @@ final class ErrorFitter {
                 .toList());
     double[] skewShares = new double[ErrorModel.HIDDEN_SKEW_COUNT];
     Arrays.fill(skewShares, INITIAL_HIDDEN_SKEW_SHARE);
-    List<Gateway> typical =
-        new ErrorFitter(groups, referenceIds, TYPICAL_CLOCKS).fitGateways(skewShares, true);
+    var typical = new ErrorFitter(groups, referenceIds, TYPICAL_CLOCKS);
+    double[] classShares = typical.fitGateways(skewShares, true);
     // A fit that presumes good clocks would take a small market's wide clocks for hidden skews.
-    List<Gateway> conservativeFits =
-        new ErrorFitter(groups, referenceIds, GOOD_CLOCKS).fitGateways(skewShares, false);
+    var conservative = new ErrorFitter(groups, referenceIds, GOOD_CLOCKS);
+    conservative.fitGateways(skewShares, false);
+    conservative.workers.forEach(each -> findFalseShift(each, marketOffsetNs, commonShiftNs));
+    double[] errorsNs =
+        conservative.gateways.stream()
+            .mapToDouble(each -> each.model.findQuantileNs(0.5) + each.bias.valueNs())
+            .toArray();
+    double[] variances = typical.computeResidualVariances(errorsNs, classShares, skewShares);
     Map<Integer, MarketFit.Estimate> estimates = new HashMap<>();
-    for (int index = 0; index < conservativeFits.size(); index++) {
-      double errorNs = conservativeFits.get(index).model.findQuantileNs(0.5);
-      ZoneBias.Estimate bias = conservativeFits.get(index).bias;
-      Gateway gateway = typical.get(index);
-      // One standard deviation on each side of a normal distribution's median.
-      double lowNs = gateway.model.findQuantileNs(0.16) - errorNs;
-      double highNs = gateway.model.findQuantileNs(0.84) - errorNs;
-      int deviationNs = (int) Math.sqrt((lowNs * lowNs + highNs * highNs) / 2 + bias.variance());
-      long baselineId = gateway.summary.path().baselineId();
+    for (int index = 0; index < errorsNs.length; index++) {
+      Gateway gateway = conservative.gateways.get(index);
       estimates.put(
           gateway.summary.gatewayId(),
           new MarketFit.Estimate(
-              baselineId,
-              Math.round(errorNs + bias.valueNs()),
-              deviationNs,
-              (int) gateway.model.computeOutlierDeviationNs(errorNs)));
+              gateway.summary.path().baselineId(),
+              Math.round(errorsNs[index] - gateway.falseShiftNs),
+              (int) Math.sqrt(variances[index])));
     }
     return estimates;
   }
 
-  /** With {@code isSkewFitted}, also updates {@code skewShares}, the shares of hidden skews. */
-  private List<Gateway> fitGateways(double[] skewShares, boolean isSkewFitted) {
+  /**
+   * A worker's firms can share a shift against the other firms although their clocks agree, as when
+   * they log on after a common step. Their centre then differs by the opposite amount.
+   */
+  private static void findFalseShift(
+      List<Gateway> worker, long marketOffsetNs, long commonShiftNs) {
+    double shiftNs =
+        findMedian(worker, each -> each.summary.path().shiftNs()).valueNs - commonShiftNs;
+    double centreNs =
+        worker.get(0).centre.valueNs + getCommonOffsetNs(worker) - marketOffsetNs + commonShiftNs;
+    if (Math.abs(shiftNs) > ErrorModel.TYPICAL_ERROR_NS
+        && Math.abs(centreNs + shiftNs) < Math.min(Math.abs(centreNs), Math.abs(shiftNs))) {
+      worker.forEach(each -> each.falseShiftNs = shiftNs);
+    }
+  }
+
+  /**
+   * Returns the shares of the classes of clock. With {@code isSkewFitted}, also updates {@code
+   * skewShares}, the shares of hidden skews.
+   */
+  private double[] fitGateways(double[] skewShares, boolean isSkewFitted) {
     double[] priorShares = prior.classShares.stream().mapToDouble(share -> share).toArray();
     startFromMedians();
     if (updateBiases()) {
@@ -179,11 +224,7 @@ final class ErrorFitter {
     double[] shares = priorShares;
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       for (Gateway each : gateways) {
-        each.model.computePosterior(
-            each.getBaselineNs() - each.centre.valueNs - each.skew.valueNs,
-            each.pathVariance + each.centre.variance + each.skew.variance,
-            shares,
-            skewShares);
+        each.computePosterior(each.centre.variance + each.skew.variance, shares, skewShares);
       }
       if (isSkewFitted) {
         Arrays.setAll(skewShares, this::computeHiddenSkewShare);
@@ -196,7 +237,55 @@ final class ErrorFitter {
       }
       groups.forEach(this::updateSkew);
     }
-    return gateways;
+    return shares;
+  }
+
+  /**
+   * Returns the variance that remains of each gateway's error after a correction by {@code
+   * errorsNs}. Published errors are taken to be independent, but an error that a group shares
+   * changes no order within it. So all are relative to the largest group, whose shared error counts
+   * for the others.
+   */
+  private double[] computeResidualVariances(
+      double[] errorsNs, double[] shares, double[] skewShares) {
+    if (gateways.isEmpty()) {
+      return new double[0];
+    }
+    List<Gateway> origin =
+        gateways.stream().collect(groupingBy(each -> each.groupIndex)).values().stream()
+            .max(
+                Comparator.comparingDouble(
+                    group -> group.stream().mapToDouble(each -> each.vote).sum()))
+            .orElseThrow();
+    for (int index = 0; index < errorsNs.length; index++) {
+      Gateway each = gateways.get(index);
+      each.correctionNs = errorsNs[index] - each.bias.valueNs();
+    }
+    double originNs =
+        findMedian(origin, each -> each.model.findQuantileNs(0.5) - each.correctionNs).valueNs;
+    double originVariance = 0;
+    double[] variances = new double[errorsNs.length];
+    for (int index = 0; index < variances.length; index++) {
+      Gateway each = gateways.get(index);
+      // An error that all centres share changes no pair's order, nor does one within a worker.
+      double centreVariance =
+          (1 - 1.0 / workers.size())
+              * Math.min(each.centre.variance, getTimeVariance(List.of(each)));
+      each.computePosterior(centreVariance + each.skew.variance, shares, skewShares);
+      variances[index] = each.computeResidualVariance(originNs) + each.bias.variance();
+      if (each.groupIndex == origin.get(0).groupIndex) {
+        each.computePosterior(centreVariance, shares, skewShares);
+        double ownVariance = each.computeResidualVariance(originNs);
+        originVariance += (variances[index] - ownVariance) / origin.size();
+        variances[index] = ownVariance;
+      }
+    }
+    for (int index = 0; index < variances.length; index++) {
+      if (gateways.get(index).groupIndex != origin.get(0).groupIndex) {
+        variances[index] += Math.max(0, originVariance);
+      }
+    }
+    return variances;
   }
 
   /** Median polish, which no minority of wild baselines can mislead. */
@@ -304,9 +393,9 @@ final class ErrorFitter {
           Mean otherCentre = ownCentres.get(otherIndex);
           double distanceNs =
               otherCentre.valueNs
-                  + getCommonShiftNs(other)
+                  + getCommonOffsetNs(other)
                   - own.valueNs
-                  - getCommonShiftNs(worker);
+                  - getCommonOffsetNs(worker);
           double variance = otherCentre.variance + getTimeVariance(worker) + getTimeVariance(other);
           variance += Math.max(0, distanceNs * distanceNs - 9 * (own.variance + variance));
           precisionSum += 1 / variance;
@@ -318,8 +407,8 @@ final class ErrorFitter {
     }
   }
 
-  private static double getCommonShiftNs(List<Gateway> worker) {
-    return worker.get(0).summary.path().commonShiftNs();
+  private static double getCommonOffsetNs(List<Gateway> worker) {
+    return worker.get(0).summary.path().commonOffsetNs();
   }
 
   private static double getTimeVariance(List<Gateway> worker) {

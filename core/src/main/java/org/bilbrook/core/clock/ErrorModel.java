@@ -13,10 +13,16 @@ final class ErrorModel {
   /** Deviations of the classes of clock whose shares are fitted to the market. */
   private static final double[] CLASS_DEVIATIONS_NS = {3_000, 9_000, 22_000, 50_000};
 
-  static final int CLASS_COUNT = CLASS_DEVIATIONS_NS.length;
+  /** The last class is that of clocks whose errors are as large as their reports allow. */
+  static final int CLASS_COUNT = CLASS_DEVIATIONS_NS.length + 1;
 
-  /** A bound covers the worst case, so no class's deviation exceeds this share of it. */
-  private static final double LIMIT_SHARE = 0.45;
+  /**
+   * A report that allows a larger deviation is a worst case, which says nothing about the error.
+   */
+  private static final double MAX_TIGHT_DEVIATION_NS = 60_000;
+
+  /** The part of a report that covers wander and the jitter's tail, and not a steady error. */
+  private static final double REPORT_ALLOWANCE_NS = 7_000;
 
   // Clocks far outside every class, and those that are not synchronized at all.
   private static final double OUTLIER_PROBABILITY = 0.01;
@@ -25,9 +31,6 @@ final class ErrorModel {
 
   /** The probability that a clock's shift has repaired it, rather than broken it. */
   private static final double REPAIR_PROBABILITY = 0.02;
-
-  /** The odds that an inherited error still holds, given that its worker has seen no repair. */
-  private static final double INHERITED_ERROR_ODDS = 100;
 
   /** The probability that a path is far more uneven than its group, at a large excess delay. */
   private static final double UNEVEN_PROBABILITY = 0.1;
@@ -42,8 +45,8 @@ final class ErrorModel {
   /** Under a report that is wider than this many deviations, a skew passes for clock error. */
   private static final double MAX_REVEALING_LIMIT_RATIO = 1.5;
 
-  /** A hidden skew that is at least this probable widens the published tails. */
-  private static final double MIN_PLAUSIBLE_SKEW_PROBABILITY = 0.05;
+  /** Keeps a positive weight for forged evidence that no component can explain. */
+  private static final double MAX_EXCESS_SCORE = 12;
 
   // Each clock has a component for an even path, an uneven one and each class of hidden skew.
   private static final int FIRST_SKEW_INDEX = 2;
@@ -52,8 +55,6 @@ final class ErrorModel {
   private static final int BISECTION_COUNT = 50;
 
   private final PathEvidence path;
-  private final boolean isRefuted;
-  private final boolean isReportBelieved;
   private final double unevenProbability;
   private final double unevenVariance;
   private final double[] weights = new double[MAX_COMPONENT_COUNT];
@@ -62,6 +63,7 @@ final class ErrorModel {
   private final double[] skewShares = new double[HIDDEN_SKEW_COUNT];
   private int componentCount;
   private double offsetNs;
+  private double groupSkewNs;
   private double pathVariance;
   private double weightSum;
   private double precisionSum;
@@ -69,8 +71,6 @@ final class ErrorModel {
   /** All of {@code excessDelayNs}, the half round trip beyond the shortest, may be asymmetry. */
   ErrorModel(ClockSummary summary, double excessDelayNs) {
     path = summary.path();
-    isRefuted = summary.underlyingStatus() == ClockStatus.BOUND_REFUTED;
-    isReportBelieved = !isRefuted && !summary.history().isRefuted();
     double deviationNs = Math.max(MIN_UNEVEN_DEVIATION_NS, excessDelayNs);
     unevenProbability = UNEVEN_PROBABILITY * Math.max(0.01, excessDelayNs / deviationNs);
     unevenVariance = Numbers.square(Math.max(2 * deviationNs, path.halfRoundTripNs() / 2));
@@ -84,33 +84,40 @@ final class ErrorModel {
    * @param newSkewShares the share of the market's paths in each class of hidden skew
    */
   void computePosterior(
-      double newOffsetNs, double newPathVariance, double[] classShares, double[] newSkewShares) {
+      double newOffsetNs,
+      double newGroupSkewNs,
+      double newPathVariance,
+      double[] classShares,
+      double[] newSkewShares) {
     System.arraycopy(newSkewShares, 0, skewShares, 0, HIDDEN_SKEW_COUNT);
     offsetNs = newOffsetNs;
+    groupSkewNs = newGroupSkewNs;
     pathVariance = Math.max(newPathVariance, Numbers.square(path.baselineNoiseNs()));
     componentCount = 0;
     weightSum = 0;
     precisionSum = 0;
-    double maxDeviationNs = Math.max(CLASS_DEVIATIONS_NS[0], LIMIT_SHARE * path.errorLimitNs());
-    for (int index = 0; index < CLASS_COUNT; index++) {
+    double maxDeviationNs =
+        Math.max(CLASS_DEVIATIONS_NS[0], estimateDeviationNs(path.errorLimitNs()));
+    for (int index = 0; index < CLASS_COUNT - 1; index++) {
       addClock(classShares[index], 0, Math.min(maxDeviationNs, CLASS_DEVIATIONS_NS[index]));
     }
-    double outlierNs = isRefuted ? OUTLIER_DEVIATION_NS : maxDeviationNs;
+    boolean isReportTight = maxDeviationNs < MAX_TIGHT_DEVIATION_NS;
+    addClock(
+        isReportTight ? classShares[CLASS_COUNT - 1] : 0,
+        0,
+        Math.min(maxDeviationNs, MAX_TIGHT_DEVIATION_NS));
+    // A report that a shift has exceeded may never have been true.
+    double outlierNs = Math.max(maxDeviationNs, Math.abs(path.shiftNs()) - path.errorLimitNs());
     addClock(OUTLIER_PROBABILITY, 0, Math.min(outlierNs, OUTLIER_DEVIATION_NS));
-    double unlimitedNs = OUTLIER_DEVIATION_NS + Math.abs(offsetNs);
-    if (isReportBelieved && Math.abs(offsetNs) > OUTLIER_DEVIATION_NS + path.errorLimitNs()) {
-      // Causality would refute a clock that is so far out, so queues have distorted the baseline.
-      addClockOnPath(
-          UNSYNCHRONIZED_PROBABILITY, 0, maxDeviationNs, pathVariance + unlimitedNs * unlimitedNs);
-    } else {
-      addClock(UNSYNCHRONIZED_PROBABILITY, 0, unlimitedNs);
-    }
-    if (path.shiftNs() != 0) {
+    addClock(UNSYNCHRONIZED_PROBABILITY, 0, OUTLIER_DEVIATION_NS + Math.abs(offsetNs));
+    if (Math.abs(path.shiftNs()) > CLASS_DEVIATIONS_NS[1]) {
       addClock(REPAIR_PROBABILITY, -path.shiftNs(), Math.min(maxDeviationNs, TYPICAL_ERROR_NS));
     }
-    if (path.inheritedErrorNs() != 0) {
-      addClock(INHERITED_ERROR_ODDS, path.inheritedErrorNs(), TYPICAL_ERROR_NS);
-    }
+  }
+
+  /** Returns the deviation of a steady error that is uniform within what {@code limitNs} leaves. */
+  static double estimateDeviationNs(double limitNs) {
+    return Math.max(limitNs / 6, (limitNs - REPORT_ALLOWANCE_NS) / Math.sqrt(3));
   }
 
   double getClassProbability(int classIndex) {
@@ -128,8 +135,7 @@ final class ErrorModel {
   /** Returns whether the report and the path are precise enough to reveal a skew of this class. */
   boolean canRevealHiddenSkew(int skewIndex) {
     double deviationNs = HIDDEN_SKEW_DEVIATIONS_NS[skewIndex];
-    return !isRefuted
-        && path.errorLimitNs() < MAX_REVEALING_LIMIT_RATIO * deviationNs
+    return path.errorLimitNs() < MAX_REVEALING_LIMIT_RATIO * deviationNs
         && pathVariance < Numbers.square(deviationNs);
   }
 
@@ -138,23 +144,8 @@ final class ErrorModel {
     return precisionSum / weightSum;
   }
 
-  /** Returns a third of the largest plausible distance of an outlier from {@code errorNs}. */
-  double computeOutlierDeviationNs(double errorNs) {
-    int index = PATH_COUNT * CLASS_COUNT;
-    double deviationNs = computeDeviationAroundNs(index, errorNs);
-    for (int skewIndex = 0; skewIndex < HIDDEN_SKEW_COUNT; skewIndex++) {
-      if (getHiddenSkewProbability(skewIndex) > MIN_PLAUSIBLE_SKEW_PROBABILITY) {
-        deviationNs =
-            Math.max(
-                deviationNs,
-                computeDeviationAroundNs(index + FIRST_SKEW_INDEX + skewIndex, errorNs));
-      }
-    }
-    return deviationNs;
-  }
-
   double findQuantileNs(double probability) {
-    double highNs = 2 * (Math.abs(offsetNs) + Math.abs(path.inheritedErrorNs())) + 1e6;
+    double highNs = 2 * (Math.abs(offsetNs) + Math.abs(path.shiftNs())) + 1e6;
     double lowNs = -highNs;
     for (int step = 0; step < BISECTION_COUNT && highNs - lowNs > 10; step++) {
       double middleNs = (lowNs + highNs) / 2;
@@ -173,35 +164,36 @@ final class ErrorModel {
     return (lowNs + highNs) / 2;
   }
 
-  private double computeDeviationAroundNs(int componentIndex, double errorNs) {
-    return deviationsNs[componentIndex] + Math.abs(meansNs[componentIndex] - errorNs) / 3;
-  }
-
   private void addClock(double probability, double meanNs, double deviationNs) {
-    addClockOnPath(probability, meanNs, deviationNs, pathVariance);
-  }
-
-  private void addClockOnPath(
-      double probability, double meanNs, double deviationNs, double evenVariance) {
     double variance = deviationNs * deviationNs;
     double evenProbability = (1 - unevenProbability) * (1 - StatUtils.sum(skewShares));
-    addComponent(probability * evenProbability, meanNs, variance, evenVariance);
-    addComponent(probability * unevenProbability, meanNs, variance, evenVariance + unevenVariance);
+    addComponent(probability * evenProbability, meanNs, variance, pathVariance);
+    addComponent(probability * unevenProbability, meanNs, variance, pathVariance + unevenVariance);
     for (int index = 0; index < HIDDEN_SKEW_COUNT; index++) {
       double skewVariance = Numbers.square(HIDDEN_SKEW_DEVIATIONS_NS[index]);
-      addComponent(probability * skewShares[index], meanNs, variance, evenVariance + skewVariance);
+      addComponent(probability * skewShares[index], meanNs, variance, pathVariance + skewVariance);
     }
   }
 
   private void addComponent(
       double probability, double meanNs, double clockVariance, double asymmetryVariance) {
     double variance = clockVariance + asymmetryVariance;
-    double weight =
-        probability
-            * Math.exp(-Numbers.square(offsetNs - meanNs) / 2 / variance)
-            / Math.sqrt(variance);
+    double errorNs = meanNs + clockVariance / variance * (offsetNs - meanNs);
+    // No path is more asymmetric than its half round trip. The centre or market time can be wrong.
+    double asymmetryNs =
+        Math.min(
+            Math.abs(offsetNs + groupSkewNs - errorNs),
+            Math.abs(path.baselineNs() + path.commonOffsetNs() - path.marketOffsetNs() - errorNs));
+    double excessNs = Math.max(0, asymmetryNs - Math.max(0, path.halfRoundTripNs()));
+    double squaredScore =
+        Numbers.square(offsetNs - meanNs) / variance
+            + Numbers.square(
+                Math.min(
+                    MAX_EXCESS_SCORE,
+                    excessNs / Math.max(TYPICAL_ERROR_NS, path.baselineNoiseNs())));
+    double weight = probability * Math.exp(-squaredScore / 2) / Math.sqrt(variance);
     weights[componentCount] = weight;
-    meansNs[componentCount] = meanNs + clockVariance / variance * (offsetNs - meanNs);
+    meansNs[componentCount] = errorNs;
     deviationsNs[componentCount++] = Math.sqrt(clockVariance / variance * asymmetryVariance);
     weightSum += weight;
     precisionSum += meanNs == 0 ? weight / variance : 0;

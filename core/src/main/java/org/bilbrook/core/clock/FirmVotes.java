@@ -18,25 +18,19 @@ final class FirmVotes {
     return count;
   }
 
-  /**
-   * Removes the votes, and returns the value between the middle two nearest to {@code tieValue}.
-   */
-  double takeMedian(double tieValue) {
-    double median = findMedian(tieValue);
-    count = 0;
-    return median;
-  }
-
   /** Removes the votes, and returns their median absolute deviation. */
   double takeScatter() {
     double median = findMedian(0);
     for (int index = 0; index < count; index++) {
       values[index] = Math.abs(values[index] - median);
     }
-    return takeMedian(Math.abs(median));
+    double scatter = findMedian(0);
+    count = 0;
+    return scatter;
   }
 
-  private double findMedian(double tieValue) {
+  /** Returns the value between the middle two votes that is nearest to {@code tieValue}. */
+  double findMedian(double tieValue) {
     if (count < 2) {
       return tieValue;
     }

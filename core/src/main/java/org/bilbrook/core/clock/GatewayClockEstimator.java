@@ -26,7 +26,14 @@ public final class GatewayClockEstimator {
   /** The one-way delay is the least of the last one to two of these periods. */
   private static final long DELAY_PERIOD_NS = 1_000_000_000;
 
+  /** After a jump, the worker's firms show within this many blocks whether they share it. */
+  private static final int JUMP_HOLD_BLOCK_COUNT = 2;
+
+  /** A gateway that jumps more often cannot keep its correction again. */
+  private static final int MIN_JUMP_INTERVAL_BLOCK_COUNT = 16;
+
   final int firmId;
+  final OffsetEstimator estimator;
 
   /** The worker's block in which the latest probe arrived. */
   long blockNumber = -1;
@@ -34,10 +41,8 @@ public final class GatewayClockEstimator {
   private final int gatewayId;
   private final WorkerClocks worker;
   private final ClockSettings settings;
-  private final OffsetEstimator estimator;
   private final DegradationDetector degradation;
   private final BackdatingDetector backdating;
-  private final JumpTracker jumps;
 
   private ClockStatus status = ClockStatus.COLD;
   private boolean hasProbe;
@@ -52,6 +57,12 @@ public final class GatewayClockEstimator {
   private long correctionNs;
   private long boundNs;
   private double errorNs;
+  private long jumpBlockNumber = -MIN_JUMP_INTERVAL_BLOCK_COUNT;
+
+  // The offsets that the clock can have had when the first order of the next frame was stamped.
+  private double earlierMinOffsetNs = Double.POSITIVE_INFINITY;
+  private double earlierMaxOffsetNs = Double.NEGATIVE_INFINITY;
+
   private double decayedOrderCount;
   private double stampPosition = 0.5;
   private long fittedOffsetNs;
@@ -73,17 +84,15 @@ public final class GatewayClockEstimator {
     estimator = new OffsetEstimator(gatewayId, worker);
     degradation = new DegradationDetector((double) settings.maxClockDeviationNs());
     backdating = new BackdatingDetector((double) settings.maxWindowNs());
-    jumps = new JumpTracker(firmId, worker.steadyProbe);
   }
 
   /** Resumes from a summary that any ingress created. Call it before the first probe. */
   public void restoreState(ClockSummary summary) {
     ClockHistory history = summary.history();
     degradation.restoreState(history);
-    backdating.restoreState(history.backdatingExcessNs());
+    backdating.restoreState(history.backdatingExcessNs(), history.backdatingMinShiftNs());
     estimator.readings.outliers.restoreState(history);
     estimator.inheritError(summary.path().errorNs(), history.knownError());
-    estimator.shift.proven.inheritPathDelay(summary.path().halfRoundTripNs());
     if (summary.status() == ClockStatus.COLD) {
       return;
     }
@@ -115,15 +124,14 @@ public final class GatewayClockEstimator {
     worker.recordProbe(this);
     estimator.addProbe(probe, receiveTimeNs, marketBoundNs);
     boolean isFirstProbe = estimator.getProbeCount() == 1;
-    if (!isFirstProbe) {
-      jumps.addProbe(probe, nowNs, estimator.getJumpNs(), estimator.hasPeers());
+    if (estimator.hasJumped() && blockNumber - jumpBlockNumber >= MIN_JUMP_INTERVAL_BLOCK_COUNT) {
+      jumpBlockNumber = blockNumber;
     }
-    boolean isMarketTimeSuspect = jumps.isJumpUnattributed();
+    boolean isMarketTimeSuspect = blockNumber - jumpBlockNumber < JUMP_HOLD_BLOCK_COUNT;
     degradation.addProbe(estimator, nowNs, worker.getFit().isFitted() && !isMarketTimeSuspect);
     backdating.closeDueInterval(nowNs);
     status = classifyClock(probe, marketBoundNs);
 
-    double previousErrorNs = errorNs;
     // An estimate from stalled probes can lie outside the bracket, and so put orders in the future.
     errorNs =
         isMarketTimeSuspect
@@ -135,24 +143,11 @@ public final class GatewayClockEstimator {
     errorNs -= (double) excessDelayNs;
     correctionNs = marketOffsetNs + Math.round(errorNs);
     // The previous bound holds if market time has jumped, and the causal one if the clock has.
-    boundNs =
-        Math.max(
-            isMarketTimeSuspect ? boundNs : 0,
-            computeBoundNs(isFirstProbe ? 0 : Math.abs(errorNs - previousErrorNs)));
+    boundNs = Math.max(isMarketTimeSuspect ? boundNs : 0, updateBoundNs());
 
     wasCaughtUp = !isFirstProbe && !isBacklogged;
     previousMeanReadingNs = meanReadingNs;
     meanReadingNs = readingNs;
-  }
-
-  /**
-   * Adds a timestamp from the gateway's standby connection. Any values are safe.
-   *
-   * @param sendTimeNs the market time at which the other ingress sent it
-   * @param receiveMonotonicNs the gateway's monotonic time at its receipt
-   */
-  public void addStandbyEcho(long sendTimeNs, long receiveMonotonicNs) {
-    estimator.addStandbyEcho(sendTimeNs, receiveMonotonicNs);
   }
 
   /** Records the raw stamps of the frame's orders, for the order rate and backdating detection. */
@@ -194,7 +189,7 @@ public final class GatewayClockEstimator {
 
   /** Returns a typical recent round trip with little queueing, or 0 just after the logon. */
   public long getRoundTripNs() {
-    return Math.round(2 * estimator.shift.getRecentDelayNs());
+    return Math.round(2 * estimator.getDelayNs());
   }
 
   /** Returns the recent stamps' mean position between two frames, from 0 to 1. */
@@ -212,10 +207,12 @@ public final class GatewayClockEstimator {
    * because of its jitter, another ingress's correction or a penalty.
    */
   public long getResendToleranceNs() {
-    double toleranceNs = 2 * getExtentNs() + estimator.getReportedBoundNs();
-    return degradation.isReportUntrusted() || status.isFlagged()
-        ? settings.maxWindowNs()
-        : (long) Math.min(toleranceNs, (double) settings.maxWindowNs());
+    double toleranceNs =
+        2 * getExtentNs()
+            + Math.max(estimator.getReportedBoundNs(), Math.abs(errorNs))
+            + 2 * estimator.getSlewDeviationNs()
+            + backdating.getExcessNs();
+    return (long) Math.min(toleranceNs, (double) settings.maxWindowNs());
   }
 
   /** Returns how much earlier than the previous frame's reading an honest stamp can be. */
@@ -264,7 +261,7 @@ public final class GatewayClockEstimator {
     double deviationNs =
         estimator.getProbeCount() == 0
             ? settings.maxClockDeviationNs() / 4.0
-            : degradation.slowBaseline.selectDeviationNs(estimator.getDeviationNs());
+            : estimator.getDeviationNs();
     ClockStatus underlyingStatus = status.isBeyondWindow() ? classifyDegradation() : status;
     return new ClockSummary(
         gatewayId,
@@ -272,16 +269,12 @@ public final class GatewayClockEstimator {
         underlyingStatus,
         createKnots(),
         (int) Math.min(deviationNs, (double) settings.maxWindowNs()),
-        (int) Math.min(estimator.getOutlierDeviationNs(), (double) settings.maxWindowNs()),
+        (int) Math.min(estimator.getFaultDeviationNs(), (double) settings.maxWindowNs()),
         decayedOrderCount * 1e9 / ORDER_RATE_TIME_CONSTANT_NS,
         underlyingStatus == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
         isPenaltyWaived(),
         estimator.createEvidence(firmId),
         createHistory());
-  }
-
-  ShiftTracker getShiftTracker() {
-    return estimator.shift;
   }
 
   /** A penalty moves a time beyond its report, which strict mode allows only for a false one. */
@@ -298,8 +291,8 @@ public final class GatewayClockEstimator {
     return new ClockHistory(
         degradation.isRefuted(),
         degradation.isNoisy(),
-        degradation.getRefutationTimeNs(),
         (int) backdating.getExcessNs(),
+        (int) backdating.getMinShiftNs(),
         hasOutliers ? (int) outliers.getMaxSizeNs() : 0,
         hasOutliers ? (int) Math.ceil(outliers.getReadingsPerOutlier()) : 0,
         estimator.createKnownError());
@@ -395,15 +388,14 @@ public final class GatewayClockEstimator {
   private double selectErrorNs() {
     double reportedNs = estimator.getReportedBoundNs();
     double estimateNs = estimator.getErrorNs();
-    if (degradation.isRefuted()) {
-      return degradation.slowBaseline.selectErrorNs(
-          estimateNs - estimator.shift.getUnfollowedLeadNs());
-    }
     if (Double.isInfinite(reportedNs)) {
       return estimateNs;
     }
     if (!settings.strictReportedBounds()) {
       return keepTailsWithinReport(estimateNs, reportedNs);
+    }
+    if (degradation.isRefuted()) {
+      return estimateNs;
     }
     // No error that is still possible may exceed the report after the correction.
     double minErrorNs =
@@ -421,12 +413,19 @@ public final class GatewayClockEstimator {
     double tailNs =
         estimateNs < 0 ? estimator.jitter.getLateTailNs() : estimator.jitter.getEarlyTailNs();
     double marginNs = 2 * Math.sqrt(estimator.readings.getOffsetVariance());
-    double excessNs = Numbers.clamp(tailNs + marginNs - reportedNs, 0, Math.abs(estimateNs));
-    return estimateNs - Math.copySign(excessNs, estimateNs);
+    double excessNs = tailNs + marginNs - reportedNs;
+    // No true report has a tail or an offset that exceeds these limits.
+    double limitNs =
+        Math.min(2 * Math.abs(estimateNs) - excessNs, 2 * reportedNs - Math.abs(estimateNs));
+    return Numbers.subtractMagnitude(estimateNs, Math.max(0, Math.min(excessNs, limitNs)));
   }
 
-  /** The frame's orders may precede a change of the error, so {@code errorChangeNs} is covered. */
-  private long computeBoundNs(double errorChangeNs) {
+  /** The frame's orders were stamped between two probes, so the bound covers both brackets. */
+  private long updateBoundNs() {
+    double minOffsetNs = Math.min(earlierMinOffsetNs, estimator.getProvenMinOffsetNs());
+    double maxOffsetNs = Math.max(earlierMaxOffsetNs, estimator.getProvenMaxOffsetNs());
+    earlierMinOffsetNs = isBacklogged ? minOffsetNs : estimator.getProvenMinOffsetNs();
+    earlierMaxOffsetNs = isBacklogged ? maxOffsetNs : estimator.getProvenMaxOffsetNs();
     double fittedErrorNs = (double) (correctionNs - fittedOffsetNs);
     // A stamp and the reading that restarted the filter can be outliers on opposite sides.
     double outlierNs =
@@ -436,7 +435,8 @@ public final class GatewayClockEstimator {
         1.5 * getExtentNs()
             + Math.min(outlierNs, 3.0 * settings.maxWindowNs())
             + Math.abs(estimator.getReadingJitterNs());
-    double causalRadiusNs = estimator.getCausalRadiusNs(fittedErrorNs) + jitterNs + errorChangeNs;
+    double causalRadiusNs =
+        Math.max(maxOffsetNs - correctionNs, correctionNs - minOffsetNs) + jitterNs;
     // A report is relative to the firms' time, and a bound to market time.
     double reportedNs = estimator.getReportedBoundNs();
     double reportRadiusNs =

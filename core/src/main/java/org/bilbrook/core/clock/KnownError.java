@@ -1,40 +1,51 @@
 package org.bilbrook.core.clock;
 
 /**
- * A clock's error, with the path on which it was measured. On a long path a new session sees only
- * the sum of error and asymmetry, so it needs both to tell whether the clock has changed.
+ * How far a clock has moved from its first baseline, with the path on which that was measured. A
+ * new session sees only the sum of error and asymmetry, so without this record a logon would turn
+ * the movement into asymmetry.
  *
- * @param asymmetryNs the offset, net of the market offset, that a right clock has on that path
+ * @param baselineNs the offset, net of the market offset, that the unmoved clock has on that path
+ * @param halfRoundTripNs 0 if nothing is known
  */
-public record KnownError(double errorNs, double asymmetryNs, double halfRoundTripNs) {
+public record KnownError(double shiftNs, double baselineNs, double halfRoundTripNs) {
   static final KnownError NONE = new KnownError(0, 0, 0);
 
-  /**
-   * Returns the error at a new baseline, or 0 if the clock was repaired. The asymmetry is taken to
-   * have changed by no more than the half round trip.
-   *
-   * @param offsetNs the new baseline, net of the market offset
-   * @param toleranceNs how far two baselines of one clock on one path can differ
-   */
-  double inferErrorNs(double offsetNs, double newHalfRoundTripNs, double toleranceNs) {
-    double pathChangeNs = Math.abs(newHalfRoundTripNs - halfRoundTripNs);
-    double minErrorNs = offsetNs - asymmetryNs - pathChangeNs;
-    double maxErrorNs = offsetNs - asymmetryNs + pathChangeNs;
-    double nearestErrorNs = Numbers.clamp(errorNs, minErrorNs, maxErrorNs);
-    double limitNs = Math.min(toleranceNs, Math.abs(errorNs) / 2);
-    boolean isRepaired =
-        Math.abs(nearestErrorNs - errorNs) > limitNs
-            && Math.abs(Numbers.clamp(0, minErrorNs, maxErrorNs)) <= toleranceNs
-            && Math.abs(nearestErrorNs) < Math.abs(errorNs);
-    // Correcting a fast clock moves its orders earlier, which a right clock must never gain.
-    boolean isUnconfirmedLead = errorNs > 0 && minErrorNs <= 0 && maxErrorNs >= 0;
-    return isRepaired || isUnconfirmedLead ? 0 : nearestErrorNs;
-  }
+  /** How far the asymmetries of two connections with equal round trips can plausibly differ. */
+  private static final double MAX_FLOW_DIFFERENCE_NS = 50_000;
 
   /**
-   * Returns whether the clock was fast, and {@code offsetNs} is nearer to that than to a repair.
+   * Returns the shift at a new baseline. The clock may have been set in between, and the asymmetry
+   * is taken to have changed by no more than the half round trip.
+   *
+   * @param offsetNs the new baseline, net of the market offset
+   * @param currentOffsetNs the same, net of the latest market offset
+   * @param toleranceNs how far two baselines of one clock on one connection can differ
    */
-  boolean isLikelyStillFast(double offsetNs, double toleranceNs) {
-    return errorNs > 0 && offsetNs - asymmetryNs > Math.max(toleranceNs, errorNs / 2);
+  double inferShiftNs(
+      double offsetNs, double currentOffsetNs, double newHalfRoundTripNs, double toleranceNs) {
+    if (halfRoundTripNs == 0) {
+      return 0;
+    }
+    double pathChangeNs = Math.abs(newHalfRoundTripNs - halfRoundTripNs);
+    double measuredNs = offsetNs - baselineNs;
+    double changeNs = Numbers.subtractMagnitude(measuredNs - shiftNs, pathChangeNs);
+    double distanceFromRepairNs = Math.abs(Numbers.subtractMagnitude(measuredNs, pathChangeNs));
+    // Correcting a fast clock moves its orders earlier, so there a symmetric path decides a doubt.
+    boolean isRepairLikelier =
+        Math.abs(changeNs) > Math.abs(shiftNs) / 2
+            || (shiftNs > 0 && distanceFromRepairNs == 0 && measuredNs < shiftNs / 2);
+    if (isRepairLikelier && distanceFromRepairNs <= toleranceNs + MAX_FLOW_DIFFERENCE_NS) {
+      return 0;
+    }
+    // A clock that has moved can still be drifting, so a small change is not taken for the path's.
+    boolean hasMoved = Math.abs(shiftNs) > ErrorModel.TYPICAL_ERROR_NS;
+    if (Math.abs(changeNs) <= toleranceNs + (hasMoved ? 0 : MAX_FLOW_DIFFERENCE_NS)) {
+      return shiftNs;
+    }
+    // The market offset of either baseline can have been wrong. A first logon would pass as right.
+    boolean isApparentlyRight =
+        Math.abs(currentOffsetNs) < Math.abs(currentOffsetNs - shiftNs - changeNs);
+    return isApparentlyRight ? 0 : shiftNs + changeNs;
   }
 }

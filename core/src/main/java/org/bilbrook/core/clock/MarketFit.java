@@ -15,36 +15,38 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MarketFit {
   /** The state before any fit. */
-  public static final MarketFit NONE = new MarketFit(MarketOffset.INITIAL, 0, false, Map.of());
+  public static final MarketFit NONE = new MarketFit(MarketOffset.INITIAL, 0, 0, false, Map.of());
 
   /**
    * A reference gateway with a wider report is no better than the firms' clocks, and is ignored.
    */
   public static final int MAX_REFERENCE_BOUND_NS = 50_000;
 
-  private static final byte VERSION = 4;
-  private static final int HEADER_LENGTH = 26;
-  private static final int ESTIMATE_LENGTH = 26;
+  private static final byte VERSION = 5;
+  private static final int HEADER_LENGTH = 34;
+  private static final int ESTIMATE_LENGTH = 22;
 
   /**
    * A clock's error at the baseline {@code baselineId}.
    *
    * @param deviationNs the deviation of what remains, if the clock is typical of the market
-   * @param outlierDeviationNs the same, if it is an outlier that its path hides
    */
-  record Estimate(long baselineId, long errorNs, int deviationNs, int outlierDeviationNs) {}
+  record Estimate(long baselineId, long errorNs, int deviationNs) {}
 
   private final MarketOffset marketOffset;
   private final long utcOffsetNs;
+  private final long commonShiftNs;
   private final boolean isFitted;
   private final Int2ObjectHashMap<Estimate> estimatesByGateway = new Int2ObjectHashMap<>();
 
   private MarketFit(
       MarketOffset marketOffset,
       long utcOffsetNs,
+      long commonShiftNs,
       boolean isFitted,
       Map<Integer, Estimate> estimates) {
     this.utcOffsetNs = utcOffsetNs;
+    this.commonShiftNs = commonShiftNs;
     this.isFitted = isFitted;
     this.marketOffset = marketOffset;
     estimatesByGateway.putAll(estimates);
@@ -59,11 +61,14 @@ public final class MarketFit {
    */
   public static MarketFit fitMarket(
       Collection<ClockSummary> summaries, long utcOffsetNs, Set<Integer> referenceIds) {
+    MarketOffset offset = MarketOffset.electOffset(summaries, utcOffsetNs);
+    long commonShiftNs = offset.findCommonShiftNs(summaries);
     return new MarketFit(
-        MarketOffset.electOffset(summaries, utcOffsetNs),
+        offset,
         utcOffsetNs,
+        commonShiftNs,
         true,
-        ErrorFitter.estimateErrors(summaries, referenceIds));
+        ErrorFitter.estimateErrors(summaries, referenceIds, offset.offsetNs(), commonShiftNs));
   }
 
   /** Fits a market without reference gateways. */
@@ -75,15 +80,17 @@ public final class MarketFit {
     int length = HEADER_LENGTH + ESTIMATE_LENGTH * estimatesByGateway.size();
     ByteBuffer output = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
     output.put(VERSION).putLong(marketOffset.offsetNs()).putLong(marketOffset.uncertaintyNs());
-    output.put((byte) (marketOffset.isProven() ? 1 : 0)).putLong(utcOffsetNs);
+    output
+        .put((byte) (marketOffset.isProven() ? 1 : 0))
+        .putLong(utcOffsetNs)
+        .putLong(commonShiftNs);
     estimatesByGateway.forEachInt(
         (gatewayId, estimate) ->
             output
                 .putChar((char) gatewayId)
                 .putLong(estimate.baselineId())
                 .putLong(estimate.errorNs())
-                .putInt(estimate.deviationNs())
-                .putInt(estimate.outlierDeviationNs()));
+                .putInt(estimate.deviationNs()));
     return output.array();
   }
 
@@ -97,13 +104,13 @@ public final class MarketFit {
         new MarketFit(
             new MarketOffset(input.getLong(), input.getLong(), input.get() != 0),
             input.getLong(),
+            input.getLong(),
             true,
             Map.of());
     for (int index = 0; index < count; index++) {
       int gatewayId = input.getChar();
       fit.estimatesByGateway.put(
-          gatewayId,
-          new Estimate(input.getLong(), input.getLong(), input.getInt(), input.getInt()));
+          gatewayId, new Estimate(input.getLong(), input.getLong(), input.getInt()));
     }
     return fit;
   }
@@ -111,6 +118,11 @@ public final class MarketFit {
   /** Returns the firms' consensus minus market time. Corrected times are the former less this. */
   public long getMarketOffsetNs() {
     return marketOffset.offsetNs();
+  }
+
+  /** Returns the shift of most firms' clocks that the market offset has followed, or 0. */
+  long getCommonShiftNs() {
+    return commonShiftNs;
   }
 
   long getMarketUncertaintyNs() {
@@ -134,7 +146,7 @@ public final class MarketFit {
     var offset =
         new MarketOffset(
             getMarketOffsetNs() + offsetChangeNs, MarketOffset.INITIAL.uncertaintyNs(), false);
-    return new MarketFit(offset, 0, false, Map.of());
+    return new MarketFit(offset, 0, commonShiftNs, false, Map.of());
   }
 
   @Nullable Estimate findEstimate(int gatewayId) {

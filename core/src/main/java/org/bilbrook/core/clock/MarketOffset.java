@@ -56,6 +56,18 @@ record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
     return isProven ? uncertaintyNs : Math.min(uncertaintyNs, MAX_SINGLE_FIRM_UNCERTAINTY_NS);
   }
 
+  /** Returns the firms' median shift if this offset has followed it, and otherwise 0. */
+  long findCommonShiftNs(Collection<ClockSummary> summaries) {
+    List<PathEvidence> paths = findPaths(summaries, summary -> true);
+    if (paths.isEmpty()) {
+      return 0;
+    }
+    long shiftNs = findConsensusNs(paths, PathEvidence::shiftNs, 0);
+    long distanceNs = findConsensusNs(paths, MarketOffset::getMiddleNs, offsetNs) - offsetNs;
+    boolean isFollowed = Math.abs(distanceNs) < Math.abs(distanceNs - shiftNs);
+    return isFollowed && Math.abs(shiftNs) > UNREPORTED_BOUND_NS ? shiftNs : 0;
+  }
+
   private static List<PathEvidence> findPaths(
       Collection<ClockSummary> summaries, Predicate<ClockSummary> isIncluded) {
     return summaries.stream()
@@ -78,7 +90,7 @@ record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
       long candidateNs = clampToIntervals(paths, anchorNs, anchorNs, maxWindowNs);
       return countVotes(paths, candidateNs) > countVotes(paths, offsetNs) ? candidateNs : offsetNs;
     }
-    long consensusNs = findConsensusNs(proposers, anchorNs);
+    long consensusNs = findConsensusNs(proposers, MarketOffset::getMiddleNs, anchorNs);
     long candidateNs = clampToIntervals(paths, consensusNs, anchorNs, maxWindowNs);
     int hostVote =
         Long.signum(Math.abs(offsetNs - utcOffsetNs) - Math.abs(candidateNs - utcOffsetNs));
@@ -92,11 +104,12 @@ record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
         : offsetNs;
   }
 
-  /** Returns the median over the firms of their intervals' middles. */
-  private static long findConsensusNs(List<PathEvidence> paths, long anchorNs) {
+  /** Returns the median over the firms of each firm's median value. */
+  private static long findConsensusNs(
+      List<PathEvidence> paths, ToDoubleFunction<PathEvidence> getValue, long anchorNs) {
     List<Double> firmOffsetsNs =
         paths.stream().collect(groupingBy(PathEvidence::firmId)).values().stream()
-            .map(own -> findMedian(own.stream().map(MarketOffset::getMiddleNs).toList(), anchorNs))
+            .map(own -> findMedian(own.stream().map(getValue::applyAsDouble).toList(), anchorNs))
             .toList();
     return Math.round(findMedian(firmOffsetsNs, anchorNs));
   }

@@ -12,12 +12,23 @@ final class Numbers {
     return clamp(value, -maxMagnitude, maxMagnitude);
   }
 
-  /** Clamps {@code value} to the range from 0 to {@code limit}, widened by {@code margin}. */
-  static double clampToward(double value, double limit, double margin) {
-    return clamp(value, Math.min(0, limit) - margin, Math.max(0, limit) + margin);
+  /** Clamps {@code value} to the range from 0 to {@code limit}. */
+  static double clampToward(double value, double limit) {
+    return clamp(value, Math.min(0, limit), Math.max(0, limit));
+  }
+
+  /** Moves {@code value} toward 0 by {@code magnitude}, but not beyond 0. */
+  static double subtractMagnitude(double value, double magnitude) {
+    return value - clampMagnitude(value, magnitude);
   }
 
   static double square(double value) {
     return value * value;
+  }
+
+  /** Falls from 1 to 0, and is 1/2 at {@code limit}. It is polynomial, as real tails are. */
+  static double computeInlierWeight(double value, double limit) {
+    double ratio = square(value / limit);
+    return 1 / (1 + ratio * ratio * ratio);
   }
 }

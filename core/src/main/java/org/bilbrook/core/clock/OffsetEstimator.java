@@ -1,140 +1,183 @@
 package org.bilbrook.core.clock;
 
 /**
- * Estimates a stamping clock's error: the leader's estimate at the baseline ({@link MarketFit}),
- * plus the shift since then ({@link ShiftTracker}), within what causality allows.
+ * Estimates a stamping clock's error: the leader's estimate at the {@link Baseline}, plus the
+ * <i>shift</i> since then. The shift is the sum of the steps, which the host's own clocks show, the
+ * slew, which the {@link OffsetFilter} tracks, and what earlier sessions had measured.
  *
  * <p>An <i>offset</i> is from market time. An <i>error</i> is net of the market offset, and so
- * comparable to a reported bound.
+ * comparable to a reported bound. Transits are measured on the <i>base clock</i>: the gateway's raw
+ * clock if its probes have one, and otherwise its monotonic clock.
  */
 final class OffsetEstimator {
-  /** A monotonic clock that contradicts causality by more than this has jumped. */
-  private static final double MIN_JUMP_NS = 1e6;
+  /** A smaller change between two probes is noise or slew. */
+  private static final double MIN_JUMP_NS = 20_000;
 
-  /** A larger rate between a host's two clocks is the stamping clock's, not the oscillator's. */
-  private static final double MAX_OSCILLATOR_RATE = 100e-6;
+  /** A gateway has a baseline, and a vote, after this many blocks. */
+  private static final int SETTLING_BLOCK_COUNT = 16;
+
+  /** The deviation of a synchronized clock's rate from that of market time. */
+  private static final double RATE_DEVIATION = 3e-6;
+
+  /** A host's two clocks differ by at most this rate, unless one is stepped or slewed. */
+  private static final double MAX_OSCILLATOR_RATE = 200e-6;
+
+  /** The filters' variances cover a restless clock. The mean square error is this share of them. */
+  private static final double TYPICAL_VARIANCE_SHARE = 0.2;
 
   /** An extent, in deviations, that jitter of any usual shape reaches and a true bound includes. */
   private static final double CERTAIN_EXTENT = 1.7;
 
-  private static final double RESOLVED_DEVIATION_NS = 8_000;
+  /** At this error, a clock is as likely to have lost its synchronization as not. */
+  private static final double MAX_SYNCHRONIZED_ERROR_NS = 6 * ErrorModel.TYPICAL_ERROR_NS;
 
   final JitterModel jitter = new JitterModel();
   final ReadingTracker readings = new ReadingTracker(jitter);
-  final ShiftTracker shift = new ShiftTracker();
 
+  private final OffsetFilter filter = new OffsetFilter();
+  private final Baseline baseline = new Baseline();
   private final CausalBracket bracket = new CausalBracket(CausalBracket.MAX_RATE_ERROR);
   private final CausalBracket slewProofBracket = new CausalBracket(CausalBracket.MAX_SLEW_RATE);
-
-  /** An unsignalled step is detected a few probes after the report has changed. */
-  private final SampleWindow recentBoundsNs = new SampleWindow(8);
-
   private final int gatewayId;
   private final WorkerClocks worker;
 
   private MarketFit fit = MarketFit.NONE;
   private long probeCount;
-  private long nowNs;
-
-  /** The first reading minus its monotonic time. Transits use the monotonic clock plus this. */
-  private long originOffsetNs;
-
-  private long originMonotonicNs;
-  private long previousMonotonicNs;
-  private long echoNs;
-  private double jumpNs;
+  private boolean isRaw;
+  private boolean hasJumped;
+  private boolean hasBlockJumped;
+  private boolean hasNewBlock;
   private int stepCount;
+  private long echoNs;
+  private long previousBaseNs;
+  private long previousReadingNs;
 
-  /** How far the stamping clock has moved from the monotonic one through the latter's rate. */
-  private double oscillatorErrorNs;
+  /** The time that the base clock has measured since the first probe. */
+  private double timeNs;
 
-  private double differenceNs;
+  /** What the base clock needs added to be near market time. */
+  private long originNs;
+
+  /** The first reading minus its monotonic time. */
+  private long firstDifferenceNs;
+
+  /** The stamping clock, without jitter, minus the base clock and {@link #originNs}. */
+  private double localOffsetNs;
+
+  // The time and the local offset without steps at the end of the last block.
+  private double blockTimeNs;
+  private double blockLocalOffsetNs;
+
+  private double stepSumNs;
+  private double readingJitterNs;
   private double boundNs = Double.POSITIVE_INFINITY;
   private double baselineBoundNs = Double.POSITIVE_INFINITY;
   private double marketBoundNs;
   private KnownError inherited = KnownError.NONE;
+  private double inheritedShiftNs;
 
-  /** The error at the baseline that follows from {@link #inherited}, or 0. */
-  private double inferredErrorNs;
+  /** The worker's common error when the baseline settled, or NaN. */
+  private double settledCommonErrorNs = Double.NaN;
 
-  private boolean hasUncorrectedError;
+  /** Identifies this session's baseline in a fit. */
+  private long baselineId;
 
-  /**
-   * The error that the fit is given: the inherited one, unless the inferred one clearly differs.
-   */
-  private double inheritedErrorNs;
-
-  /** The baseline to which {@link #inferredErrorNs} applies. */
-  private long inferredBaselineId = PathEvidence.NO_BASELINE;
-
-  /** The value of {@link #getCommonErrorNs()} when that baseline settled. */
-  private double baselineCommonErrorNs;
-
-  private long fittedBaselineId = PathEvidence.NO_BASELINE;
   private double baselineErrorNs;
   private double baselineDeviationNs = ErrorModel.TYPICAL_ERROR_NS;
-  private double outlierDeviationNs = ErrorModel.TYPICAL_ERROR_NS;
 
   OffsetEstimator(int gatewayId, WorkerClocks worker) {
     this.gatewayId = gatewayId;
     this.worker = worker;
+    baselineErrorNs = (double) worker.getFit().getCommonShiftNs();
   }
 
-  /**
-   * Corrects for an earlier session's error until the first fit. {@code knownError} also enters the
-   * fit, so that reconnecting does not make it asymmetry.
-   */
+  /** Continues from an earlier session, whose correction was {@code previousErrorNs}, or 0. */
   void inheritError(double previousErrorNs, KnownError knownError) {
     inherited = knownError;
-    inheritedErrorNs = knownError.errorNs();
-    double errorNs = inheritedErrorNs == 0 ? previousErrorNs : inheritedErrorNs;
-    baselineErrorNs = Math.abs(errorNs) < (double) worker.settings.maxWindowNs() ? errorNs : 0;
+    if (knownError.halfRoundTripNs() > 0) {
+      baseline.inheritDelay(knownError.halfRoundTripNs());
+    }
+    double maxWindowNs = (double) worker.settings.maxWindowNs();
+    if (Math.abs(knownError.shiftNs()) < maxWindowNs && Math.abs(previousErrorNs) < maxWindowNs) {
+      inheritedShiftNs = knownError.shiftNs();
+      baselineErrorNs += previousErrorNs == 0 ? 0 : previousErrorNs - inheritedShiftNs;
+    }
   }
 
   /** Adds a probe that has an echo. */
   void addProbe(Probe probe, long receiveTimeNs, long nodeBoundNs) {
-    // Receive times would add the frame's queueing, during which the readings did not advance.
-    double elapsedNs = Math.max(0, (double) (probe.getMonotonicNs() - previousMonotonicNs));
-    previousMonotonicNs = probe.getMonotonicNs();
-    nowNs = receiveTimeNs;
     marketBoundNs = (double) nodeBoundNs;
-    shift.setMarketBound(marketBoundNs);
+    isRaw = probe.getRawMonotonicNs() != Probe.NO_RAW_TIME;
+    long baseNs = isRaw ? probe.getRawMonotonicNs() : probe.getMonotonicNs();
+    double previousTimeNs = timeNs;
     if (probeCount++ == 0) {
-      shift.reset(nowNs);
-      setOrigin(probe);
+      baselineId = receiveTimeNs;
+      originNs = probe.getReadingNs() - baseNs;
+      firstDifferenceNs = probe.getReadingNs() - probe.getMonotonicNs();
+    } else {
+      advanceTime(probe, baseNs, receiveTimeNs);
     }
+    previousBaseNs = baseNs;
+    previousReadingNs = probe.getReadingNs();
+    addTransits(probe, baseNs + originNs, receiveTimeNs);
+    addReading(probe, baseNs, timeNs - previousTimeNs);
     applyFit();
-    oscillatorErrorNs +=
-        Numbers.clampMagnitude(readings.getRate(), MAX_OSCILLATOR_RATE) * elapsedNs;
-    jumpNs = addTransits(probe);
-    if (jumpNs > MIN_JUMP_NS) {
-      setOrigin(probe);
-      addTransits(probe);
-    }
-    if (probe.getStepCount() != stepCount) {
-      stepCount = probe.getStepCount();
-      readings.reset();
-    }
-    differenceNs = (double) (probe.getReadingNs() - probe.getMonotonicNs() - originOffsetNs);
-    readings.addReading((double) (probe.getMonotonicNs() - originMonotonicNs), differenceNs);
 
     // No clock is exact, so a bound of zero says as little as no bound.
     long reportedNs = probe.getReportedBoundNs();
     boundNs = reportedNs > 0 ? (double) reportedNs : Double.POSITIVE_INFINITY;
-    recentBoundsNs.addValue(boundNs);
-    updateLocalOffset();
-    if (!shift.isSettled() || (boundNs < baselineBoundNs && !shift.isShifted())) {
-      baselineBoundNs = boundNs;
-    }
-    if (inherited.errorNs() != 0 && shift.isSettled() && fit.isFitted()) {
-      updateInheritedError();
-    }
+    baselineBoundNs =
+        isSettled() ? Math.min(baselineBoundNs, boundNs + Math.abs(getShiftNs())) : boundNs;
   }
 
-  /** Adds a timestamp of another ingress, and the monotonic time at which the gateway got it. */
-  void addStandbyEcho(long sendTimeNs, long receiveMonotonicNs) {
-    double transitNs = (double) (receiveMonotonicNs + originOffsetNs - sendTimeNs);
-    shift.addStandbyTransit(transitNs + oscillatorErrorNs - worker.common.getSteadyOffsetNs());
+  /** Ends the filter's block, and returns whether {@link #computeVoteNs()} can vote. */
+  boolean closeBlock() {
+    hasNewBlock = filter.closeBlock(timeNs);
+    long blockCount = filter.getBlockCount();
+    if (hasNewBlock
+        && blockCount <= 4 * SETTLING_BLOCK_COUNT
+        && Long.bitCount(blockCount) == 1
+        && timeNs > 0) {
+      // The stamping clock is probably synchronized, and then shows the base clock's rate sooner
+      // than a noisy path does.
+      filter.addRate(
+          (stepSumNs - localOffsetNs) / timeNs,
+          Numbers.square(RATE_DEVIATION + jitter.getExtentNs() / timeNs));
+    }
+    if (hasNewBlock) {
+      baseline.predictSlew(
+          localOffsetNs - stepSumNs - blockLocalOffsetNs, timeNs - blockTimeNs, blockCount);
+      blockLocalOffsetNs = localOffsetNs - stepSumNs;
+      blockTimeNs = timeNs;
+    }
+    return hasNewBlock
+        && isSettled()
+        && Double.isFinite(filter.getSymmetricVariance() + getSymmetricOffsetNs());
+  }
+
+  /** Returns the slew for the worker's vote on its common offset. */
+  double computeVoteNs() {
+    return baseline.computeVoteNs(filter, getSymmetricOffsetNs());
+  }
+
+  /** Completes {@link #closeBlock()} after the worker has updated its common offset. */
+  void updateBaseline(double peerDeviationNs) {
+    if (!hasNewBlock) {
+      return;
+    }
+    baseline.addBlock(filter, getSymmetricOffsetNs(), peerDeviationNs, isRaw && !hasBlockJumped);
+    hasBlockJumped = false;
+    if (fit.isFitted()) {
+      if (baseline.isForming() || Double.isNaN(settledCommonErrorNs)) {
+        settledCommonErrorNs = getCommonErrorNs();
+      }
+      inheritedShiftNs =
+          inherited.inferShiftNs(
+              baseline.getOffsetNs() + settledCommonErrorNs,
+              baseline.getOffsetNs() + getCommonErrorNs(),
+              baseline.getDelayNs(),
+              2 * (marketBoundNs + 2 * baseline.getNoiseNs()));
+    }
   }
 
   /** Returns the number of probes with an echo. */
@@ -142,14 +185,9 @@ final class OffsetEstimator {
     return probeCount;
   }
 
-  /** Returns by how much the last probe contradicted the causal bracket, or 0. */
-  double getJumpNs() {
-    return jumpNs;
-  }
-
-  /** Returns whether an inherited error probably remains, but is too uncertain to correct. */
-  boolean hasUncorrectedError() {
-    return hasUncorrectedError;
+  /** Returns whether the last probe proves a jump of market time, or of all the host's clocks. */
+  boolean hasJumped() {
+    return hasJumped;
   }
 
   /** Returns whether the offset from market time can refute a report. */
@@ -157,9 +195,9 @@ final class OffsetEstimator {
     return !worker.isFitOverdue();
   }
 
-  /** Returns whether the shift is measured against other firms, and not against market time. */
+  /** Returns whether the slew is measured against other firms, and not against market time. */
   boolean hasPeers() {
-    return worker.common.hasPeers();
+    return worker.hasPeers();
   }
 
   /** Returns the reported bound, or infinity. */
@@ -169,253 +207,230 @@ final class OffsetEstimator {
 
   /** Returns the best estimate of the clock's error without jitter. */
   double getErrorNs() {
-    // Beside an unresolved offset, following wander would only exchange one error for another.
-    double unresolvedOdds =
-        Numbers.square(Numbers.square(baselineDeviationNs / RESOLVED_DEVIATION_NS));
-    return baselineErrorNs
-        + shift.getDeferredStepNs()
-        + shift.getClockShiftNs() / (shift.isShifted() ? 1 : 1 + unresolvedOdds);
-  }
-
-  /** Returns the clock's movement since the baseline, without wander. */
-  double getSignificantShiftNs() {
-    return shift.getDeferredStepNs() + (shift.isShifted() ? shift.getClockShiftNs() : 0);
-  }
-
-  /** Returns the error that the clock has if its path is symmetric. */
-  double getSymmetricErrorNs() {
-    if (!shift.isSettled()) {
-      return (getMinErrorNs() + getMaxErrorNs()) / 2;
-    }
-    double baselineNs = shift.envelope.baseline.getOffsetNs() + getCommonErrorNs();
-    // Under jitter, part of a repair can be attributed to a route change.
-    return baselineNs + getSignificantShiftNs() + Math.max(0, shift.getPathMovementNs());
+    return baselineErrorNs + getShiftNs() - fit.getCommonShiftNs();
   }
 
   /** Returns the standard deviation of the estimated error's own error. */
   double getDeviationNs() {
-    return addTrackingError(baselineDeviationNs);
+    double baselineNs =
+        Math.min(baselineDeviationNs, Math.max(baselineBoundNs, Math.abs(getErrorNs())) / 1.5);
+    return Math.sqrt(
+        TYPICAL_VARIANCE_SHARE * (readings.getOffsetVariance() + baseline.computeSlewVariance())
+            + baselineNs * baselineNs);
   }
 
-  /** Returns {@link #getDeviationNs()} for the case that the path hides an outlier. */
-  double getOutlierDeviationNs() {
-    return addTrackingError(outlierDeviationNs);
+  /** Returns the part of {@link #getDeviationNs()} that is the slew's. */
+  double getSlewDeviationNs() {
+    return Math.sqrt(baseline.computeSlewVariance());
   }
 
   /**
-   * Returns the nearest error that causality allows, with at most {@code maxUncertaintyNs} of the
-   * market offset's uncertainty.
+   * Returns the part of {@link #getDeviationNs()} that a synchronized clock does not have: the
+   * slew's, and the baseline's as far as that is far from market time.
+   */
+  double getFaultDeviationNs() {
+    double errorNs = clampToBracket(getErrorNs(), Double.POSITIVE_INFINITY) - getShiftNs();
+    double faultShare = 1 - Numbers.computeInlierWeight(errorNs, MAX_SYNCHRONIZED_ERROR_NS);
+    return Math.hypot(getSlewDeviationNs(), faultShare * baselineDeviationNs);
+  }
+
+  /** Returns how far the clock has moved from its first baseline. */
+  double getShiftNs() {
+    return inheritedShiftNs + stepSumNs + baseline.estimateSlewNs(getSymmetricOffsetNs());
+  }
+
+  /** Returns half the current round trip without queueing, or 0 before the first block. */
+  double getDelayNs() {
+    return Math.max(0, filter.getDelayNs());
+  }
+
+  /**
+   * Returns {@code errorNs} if causality allows it, with at most {@code maxUncertaintyNs} of the
+   * market offset's uncertainty. The further it is excluded, the nearer the result is to the middle
+   * of the bracket, because an error at the edge would need a path without delay.
    */
   double clampToBracket(double errorNs, double maxUncertaintyNs) {
     double excessNs = Math.max(0, getMarketUncertaintyNs() - maxUncertaintyNs);
-    return Numbers.clamp(errorNs, getMinErrorNs() + excessNs, getMaxErrorNs() - excessNs);
+    double middleNs = (getMinErrorNs() + getMaxErrorNs()) / 2;
+    double radiusNs = getMaxErrorNs() - excessNs - middleNs;
+    double exclusionNs = Math.max(0, Math.abs(errorNs - middleNs) - radiusNs);
+    return middleNs
+        + Numbers.clampMagnitude(errorNs - middleNs, Math.max(0, radiusNs - 4 * exclusionNs));
   }
 
   /** Returns the latest reading's deviation from the clock's mean. */
   double getReadingJitterNs() {
-    return differenceNs - readings.getOffsetNs();
+    return readingJitterNs;
   }
 
   /** Returns the lowest error without jitter that causality allows. */
   double getMinErrorNs() {
-    return getMinOffsetNs() - fit.getMarketOffsetNs() - getMarketUncertaintyNs();
+    return getMinOffsetNs(bracket) - fit.getMarketOffsetNs() - getMarketUncertaintyNs();
   }
 
   /** Returns the highest error without jitter that causality allows. */
   double getMaxErrorNs() {
-    return getMaxOffsetNs() - fit.getMarketOffsetNs() + getMarketUncertaintyNs();
+    return getMaxOffsetNs(bracket) - fit.getMarketOffsetNs() + getMarketUncertaintyNs();
   }
 
-  /** Returns how far from {@code errorNs} the error can be, even during the fastest slew. */
-  double getCausalRadiusNs(double errorNs) {
-    return slewProofBracket.getRadiusNs(errorNs + fit.getMarketOffsetNs() - readings.getOffsetNs())
-        + marketBoundNs
-        + worker.getCommonJumpNs();
+  /** Returns the lowest offset without jitter that is possible even during the fastest slew. */
+  double getProvenMinOffsetNs() {
+    return getMinOffsetNs(getProvenBracket());
   }
 
-  /** Returns the error that the next session inherits, or {@link KnownError#NONE}. */
+  /** Returns the highest such offset. */
+  double getProvenMaxOffsetNs() {
+    return getMaxOffsetNs(getProvenBracket());
+  }
+
+  /** Returns what the next session inherits. */
   KnownError createKnownError() {
-    boolean isBaselineFitted = shift.isSettled() && fittedBaselineId == shift.getStartTimeNs();
-    if (hasUncorrectedError || (!isBaselineFitted && inherited.errorNs() != 0)) {
+    if (!isSettled() || !fit.isFitted()) {
       return inherited;
     }
-    double errorNs = getErrorNs();
-    // A fit finds a small steady error again, but not the sum of small shifts.
-    boolean hasMoved =
-        shift.isShiftConfirmed() || shift.getDeferredStepNs() != 0 || inheritedErrorNs != 0;
-    double minErrorNs =
-        hasMoved ? ErrorModel.TYPICAL_ERROR_NS : (double) worker.settings.maxClockDeviationNs();
-    if (!shift.isSettled() || !(Math.abs(errorNs) > minErrorNs)) {
-      return KnownError.NONE;
-    }
-    double offsetNs = shift.envelope.baseline.getOffsetNs() + getCommonErrorNs();
-    // While the fit confirms an inherited error, its small bias must not add up over sessions.
-    boolean isConfirmed =
-        inheritedErrorNs != 0
-            && Math.abs(baselineErrorNs - inheritedErrorNs) < ErrorModel.TYPICAL_ERROR_NS;
-    return new KnownError(
-        errorNs + (isConfirmed ? inheritedErrorNs - baselineErrorNs : 0),
-        offsetNs - (isConfirmed ? inferredErrorNs : baselineErrorNs),
-        getBaselineDelayNs());
+    return baseline.getSuspectedQueueNs() > 0
+        ? new KnownError(getShiftNs(), inherited.baselineNs(), inherited.halfRoundTripNs())
+        : new KnownError(
+            getShiftNs(),
+            baseline.getOffsetNs() + getCommonErrorNs() - inheritedShiftNs,
+            baseline.getDelayNs());
   }
 
   PathEvidence createEvidence(int firmId) {
     if (probeCount == 0) {
       return PathEvidence.NONE;
     }
-    boolean isSettled = shift.isSettled();
-    double limitNs =
-        Math.max(baselineBoundNs / 4, baselineBoundNs - CERTAIN_EXTENT * jitter.getDeviationNs());
     return new PathEvidence(
         worker.workerId,
         firmId,
-        isSettled ? shift.getStartTimeNs() : PathEvidence.NO_BASELINE,
+        isSettled() ? baselineId : PathEvidence.NO_BASELINE,
         fit.getMarketOffsetNs(),
         worker.settings.maxWindowNs(),
-        getMinOffsetNs(),
-        getMaxOffsetNs(),
+        getMinOffsetNs(bracket),
+        getMaxOffsetNs(bracket),
         boundNs,
-        isSettled ? shift.envelope.baseline.getOffsetNs() : 0,
-        isSettled ? shift.getBaselineNoiseNs() : 0,
-        isSettled ? getBaselineDelayNs() : shift.proven.getMinDelayNs(),
-        limitNs,
+        baseline.getOffsetNs() - inheritedShiftNs,
+        baseline.getNoiseNs(),
+        baseline.getDelayNs(),
+        Math.max(baselineBoundNs / 4, baselineBoundNs - CERTAIN_EXTENT * jitter.getDeviationNs()),
         worker.getCommonOffsetNs(),
         marketBoundNs,
-        getSignificantShiftNs(),
-        inheritedErrorNs,
+        getShiftNs(),
         getErrorNs());
   }
 
-  private void updateLocalOffset() {
-    double stepNs = shift.getDeferredStepNs();
-    if (stepNs != 0) {
-      double errorNs = getErrorNs();
-      double excessNs = errorNs - Numbers.clamp(errorNs, getMinErrorNs(), getMaxErrorNs());
-      if (excessNs / stepNs > 0.5) {
-        // Causality shows that the step was a repair, or that the market offset has followed it.
-        shift.releaseDeferredStep();
-      }
-    }
-    double maxReportedStepNs =
-        recentBoundsNs.isFull()
-            ? 2 * (recentBoundsNs.getMax() + jitter.getExtentNs())
-                + DegradationDetector.HARMLESS_DEVIATION_COUNT
-                    * worker.settings.maxClockDeviationNs()
-            : Double.POSITIVE_INFINITY;
-    shift.setLocalOffset(nowNs, readings.getOffsetNs() - oscillatorErrorNs, maxReportedStepNs);
+  private boolean isSettled() {
+    // Forged probes can overflow the filter, which must not reach the other gateways' fit.
+    return filter.getBlockCount() >= SETTLING_BLOCK_COUNT
+        && Double.isFinite(baseline.getOffsetNs() + baseline.getDelayNs());
   }
 
-  /** Compares the baseline with the previous session's, since the clock may have been set since. */
-  private void updateInheritedError() {
-    if (inferredBaselineId != shift.getStartTimeNs()) {
-      inferredBaselineId = shift.getStartTimeNs();
-      baselineCommonErrorNs = getCommonErrorNs();
-    }
-    double harmlessNs =
-        DegradationDetector.HARMLESS_DEVIATION_COUNT * worker.settings.maxClockDeviationNs();
-    double offsetNs = shift.envelope.baseline.getOffsetNs() + baselineCommonErrorNs;
-    double toleranceNs = harmlessNs + Math.min(2 * marketBoundNs, harmlessNs);
-    if (hasUncorrectedError
-        && shift.getDeferredStepNs() + shift.getClockShiftNs() < -inherited.errorNs() / 2) {
-      // The clock is being repaired, which confirms that it had the error at this baseline.
-      inherited =
-          new KnownError(inherited.errorNs(), offsetNs - inherited.errorNs(), getBaselineDelayNs());
-    }
-    inferredErrorNs = inherited.inferErrorNs(offsetNs, getBaselineDelayNs(), toleranceNs);
-    hasUncorrectedError =
-        inferredErrorNs == 0 && inherited.isLikelyStillFast(offsetNs, toleranceNs);
-    if (inferredErrorNs == 0) {
-      inherited = hasUncorrectedError ? inherited : KnownError.NONE;
-      inheritedErrorNs = 0;
-      baselineErrorNs = 0;
-      return;
-    }
-    // A smaller change can be the difference between two ingresses' market times.
-    boolean hasChanged = Math.abs(inferredErrorNs - inherited.errorNs()) > 2 * marketBoundNs;
-    inheritedErrorNs = hasChanged ? inferredErrorNs : inherited.errorNs();
+  /** Returns the offset on a symmetric path, without steps and the worker's common offset. */
+  private double getSymmetricOffsetNs() {
+    return localOffsetNs
+        - stepSumNs
+        + filter.getOffsetNs(timeNs)
+        + filter.getAsymmetryNs()
+        - worker.getCommonOffsetNs();
   }
 
   /** Returns what a baseline needs added to be an offset net of the market offset. */
   private double getCommonErrorNs() {
-    return worker.commonEnvelope.getOffsetNs() - fit.getMarketOffsetNs();
-  }
-
-  private double getBaselineDelayNs() {
-    return shift.envelope.baseline.getDelayNs() + worker.commonDelayNs;
-  }
-
-  private double addTrackingError(double deviationNs) {
-    double baselineNs =
-        Math.min(deviationNs, Math.max(baselineBoundNs, Math.abs(getErrorNs())) / 2);
-    return Math.sqrt(
-        readings.getOffsetVariance() + shift.getClockShiftVariance() + baselineNs * baselineNs);
+    return worker.getCommonOffsetNs() - (double) (fit.getMarketOffsetNs() - fit.getCommonShiftNs());
   }
 
   private double getMarketUncertaintyNs() {
-    return fit.getMarketUncertaintyNs() + worker.getCommonJumpNs();
+    return fit.getMarketUncertaintyNs() + worker.getRecentMovementNs();
   }
 
-  private double getMinOffsetNs() {
-    return readings.getOffsetNs() + bracket.getMinNs() - marketBoundNs;
+  private CausalBracket getProvenBracket() {
+    return isRaw ? bracket : slewProofBracket;
   }
 
-  private double getMaxOffsetNs() {
-    return readings.getOffsetNs() + bracket.getMaxNs() + marketBoundNs;
+  private double getMinOffsetNs(CausalBracket source) {
+    return localOffsetNs + source.getMinNs() - marketBoundNs;
+  }
+
+  private double getMaxOffsetNs(CausalBracket source) {
+    return localOffsetNs + source.getMaxNs() + marketBoundNs;
   }
 
   private void applyFit() {
-    MarketFit newFit = worker.getFit();
-    if (newFit.equals(fit)) {
+    if (worker.getFit().equals(fit)) {
       return;
     }
-    // Without peers, the move of the whole market has been taken for this clock's shift.
-    if (newFit.getMarketOffsetNs() != fit.getMarketOffsetNs() && !worker.common.hasPeers()) {
-      shift.reset(nowNs);
+    double commonErrorNs = getCommonErrorNs();
+    boolean wasFitted = fit.isFitted();
+    fit = worker.getFit();
+    if (wasFitted
+        && Math.abs(getCommonErrorNs() - commonErrorNs) > WorkerClocks.MAX_OFFSET_LAG_NS) {
+      // The firms' clocks have stepped while they were logged off, so baselines are not comparable.
+      inherited = KnownError.NONE;
     }
-    if (newFit.getMarketOffsetNs() != fit.getMarketOffsetNs()) {
-      inferredBaselineId = PathEvidence.NO_BASELINE;
-    }
-    if (fit.isFitted() && newFit.getMarketOffsetNs() != fit.getMarketOffsetNs()) {
-      shift.addMarketOffsetChange((double) (newFit.getMarketOffsetNs() - fit.getMarketOffsetNs()));
-    }
-    if (shift.getDeferredStepNs() != 0
-        && (newFit.getMarketOffsetNs() - fit.getMarketOffsetNs()) / shift.getDeferredStepNs()
-            > 0.5) {
-      shift.releaseDeferredStep();
-    }
-    fit = newFit;
     MarketFit.Estimate estimate = fit.findEstimate(gatewayId);
-    if (estimate != null && estimate.baselineId() == shift.getStartTimeNs()) {
-      fittedBaselineId = estimate.baselineId();
+    if (estimate != null && estimate.baselineId() == baselineId) {
       baselineErrorNs = (double) estimate.errorNs();
       baselineDeviationNs = estimate.deviationNs();
-      outlierDeviationNs = Math.max(baselineDeviationNs, estimate.outlierDeviationNs());
+      baseline.setEstimate(baselineErrorNs, baselineDeviationNs);
     }
   }
 
-  private void setOrigin(Probe probe) {
-    originOffsetNs = probe.getReadingNs() - probe.getMonotonicNs();
-    originMonotonicNs = probe.getMonotonicNs();
-    oscillatorErrorNs = 0;
-    bracket.clear();
-    slewProofBracket.clear();
-    readings.reset();
-    shift.moveOrigin();
+  /** If the two clocks disagree and causality excludes the base clock's time, that has jumped. */
+  private void advanceTime(Probe probe, long baseNs, long receiveTimeNs) {
+    long elapsedNs = baseNs - previousBaseNs;
+    long disagreementNs = probe.getReadingNs() - previousReadingNs - elapsedNs;
+    if (Math.abs((double) disagreementNs) > MIN_JUMP_NS + 2 * jitter.getExtentNs()) {
+      long remoteNs = baseNs + originNs;
+      double gapNs = computeGapNs(probe, remoteNs, receiveTimeNs);
+      if (gapNs > MIN_JUMP_NS + computeGapNs(probe, remoteNs + disagreementNs, receiveTimeNs)) {
+        originNs += disagreementNs;
+        elapsedNs += disagreementNs;
+        readings.reset();
+      }
+    }
+    timeNs += (double) elapsedNs;
   }
 
-  /** Returns by how much the probe contradicts the causal bracket. */
-  private double addTransits(Probe probe) {
-    long remoteNs = probe.getMonotonicNs() + originOffsetNs;
+  /** Returns the distance between the bracket and that of a probe sent at {@code remoteNs}. */
+  private double computeGapNs(Probe probe, long remoteNs, long receiveTimeNs) {
+    double earlyNs = (double) (remoteNs - receiveTimeNs) - bracket.getMaxNs();
+    return Math.max(0, Math.max(earlyNs, bracket.getMinNs() - computeDownlinkNs(probe, remoteNs)));
+  }
+
+  private static double computeDownlinkNs(Probe probe, long remoteNs) {
+    return (double) (remoteNs - probe.getEchoNs()) - (double) Math.max(0, probe.getHeldNs());
+  }
+
+  private void addTransits(Probe probe, long remoteNs, long receiveTimeNs) {
     double heldNs = (double) Math.max(0, probe.getHeldNs());
-    double uplinkNs = (double) (nowNs - remoteNs);
-    double downlinkNs = (double) (remoteNs - probe.getEchoNs()) - heldNs;
-    shift.block.addUplink(uplinkNs - oscillatorErrorNs);
+    double uplinkNs = (double) (receiveTimeNs - remoteNs);
+    double downlinkNs = computeDownlinkNs(probe, remoteNs);
+    slewProofBracket.addProbe(timeNs, uplinkNs, downlinkNs, heldNs);
+    hasJumped = bracket.addProbe(timeNs, uplinkNs, downlinkNs, heldNs) > MIN_JUMP_NS;
+    if (hasJumped) {
+      hasBlockJumped = true;
+      filter.applyJump(uplinkNs, downlinkNs, timeNs);
+      echoNs = probe.getEchoNs();
+    }
+    filter.addUplink(uplinkNs, timeNs);
     if (probe.getEchoNs() != echoNs) {
       echoNs = probe.getEchoNs();
-      shift.block.addDownlink(downlinkNs + oscillatorErrorNs);
+      filter.addDownlink(downlinkNs, timeNs - heldNs);
     }
-    double monotonicNs = (double) (probe.getMonotonicNs() - originMonotonicNs);
-    slewProofBracket.addProbe(monotonicNs, uplinkNs, downlinkNs, heldNs);
-    return bracket.addProbe(monotonicNs, uplinkNs, downlinkNs, heldNs);
+  }
+
+  private void addReading(Probe probe, long baseNs, double elapsedNs) {
+    if (probe.getStepCount() != stepCount) {
+      stepCount = probe.getStepCount();
+      readings.reset();
+    }
+    long differenceNs = probe.getReadingNs() - probe.getMonotonicNs() - firstDifferenceNs;
+    readings.addReading(timeNs, (double) differenceNs);
+    readingJitterNs = (double) differenceNs - readings.getOffsetNs();
+    double offsetNs = (double) (probe.getReadingNs() - baseNs - originNs) - readingJitterNs;
+    if (Math.abs(offsetNs - localOffsetNs) > MIN_JUMP_NS + MAX_OSCILLATOR_RATE * elapsedNs) {
+      stepSumNs += offsetNs - localOffsetNs;
+    }
+    localOffsetNs = offsetNs;
   }
 }

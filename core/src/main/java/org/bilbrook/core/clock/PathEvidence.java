@@ -12,15 +12,13 @@ import java.nio.ByteBuffer;
  * @param maxOffsetNs the highest one
  * @param reportedBoundNs the current report, or infinity
  * @param baselineNs the long-run offset if both directions were equally fast, net of {@code
- *     commonShiftNs}
+ *     commonOffsetNs}
  * @param baselineNoiseNs standard deviation of the baseline's error
- * @param halfRoundTripNs half the long-run round trip without queueing. Without a baseline, the
- *     least one known, or 0
+ * @param halfRoundTripNs half the long-run round trip without queueing.
  * @param errorLimitNs the report at the baseline less the jitter's extent, or infinity
- * @param commonShiftNs the shift that the gateways of the worker share
+ * @param commonOffsetNs the slew that the gateways of the worker share
  * @param marketBoundNs the error bound of the worker's market time
- * @param shiftNs the clock's shift since the baseline if it is significant, and otherwise 0
- * @param inheritedErrorNs a large error that the previous session followed, or 0
+ * @param shiftNs the clock's shift since the baseline
  * @param errorNs the error that is being corrected
  */
 public record PathEvidence(
@@ -36,17 +34,16 @@ public record PathEvidence(
     double baselineNoiseNs,
     double halfRoundTripNs,
     double errorLimitNs,
-    double commonShiftNs,
+    double commonOffsetNs,
     double marketBoundNs,
     double shiftNs,
-    double inheritedErrorNs,
     double errorNs) {
   static final long NO_BASELINE = 0;
-  static final int ENCODED_LENGTH = 128;
+  static final int ENCODED_LENGTH = 120;
 
   /** Evidence of a gateway that has sent no probe. Its interval of offsets is empty. */
   public static final PathEvidence NONE =
-      new PathEvidence(0, 0, NO_BASELINE, 0, 0, 1, -1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+      new PathEvidence(0, 0, NO_BASELINE, 0, 0, 1, -1, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   void encode(ByteBuffer output) {
     output
@@ -62,10 +59,9 @@ public record PathEvidence(
         .putDouble(baselineNoiseNs)
         .putDouble(halfRoundTripNs)
         .putDouble(errorLimitNs)
-        .putDouble(commonShiftNs)
+        .putDouble(commonOffsetNs)
         .putDouble(marketBoundNs)
         .putDouble(shiftNs)
-        .putDouble(inheritedErrorNs)
         .putDouble(errorNs);
   }
 
@@ -76,7 +72,6 @@ public record PathEvidence(
         input.getLong(),
         input.getLong(),
         input.getLong(),
-        input.getDouble(),
         input.getDouble(),
         input.getDouble(),
         input.getDouble(),

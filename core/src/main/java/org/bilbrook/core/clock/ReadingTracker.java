@@ -2,7 +2,8 @@ package org.bilbrook.core.clock;
 
 /**
  * Tracks the stamping clock's offset from the same host's monotonic clock. That difference has no
- * network noise in it, so it isolates reading jitter and reveals a step within two probes.
+ * network noise in it, so it isolates reading jitter and reveals a step in the first probe after
+ * it.
  *
  * <p>A Kalman filter over offset and rate follows wander. A cumulative-sum test on its innovations
  * detects the start and the end of a ramp, and reopens the filter.
@@ -17,6 +18,7 @@ final class ReadingTracker {
   private static final double INITIAL_RATE_VARIANCE = Numbers.square(100e-6);
   private static final double MAX_RATE_VARIANCE = Numbers.square(1e-3);
   private static final double OUTLIER_SCORE = 7;
+  private static final double MIN_STEP_NS = 20_000;
   private static final double OUTLIER_DECAY = 0.98;
   private static final double CHANGE_ALLOWANCE = 0.6;
   private static final double CHANGE_THRESHOLD = 14;
@@ -94,14 +96,11 @@ final class ReadingTracker {
     }
   }
 
-  /** Returns the offset without jitter. */
+  /** Returns the offset without jitter. An outlier counts as a step, unless outliers recur. */
   double getOffsetNs() {
-    return offsetNs;
-  }
-
-  /** Returns how fast the offset grows, in nanoseconds per nanosecond. */
-  double getRate() {
-    return rate;
+    boolean isStep =
+        wasOutlier && outliers.getMaxSizeNs() == 0 && Math.abs(residualNs) > MIN_STEP_NS;
+    return isStep ? previousDifferenceNs : offsetNs;
   }
 
   /** Returns the variance of the offset's error. */

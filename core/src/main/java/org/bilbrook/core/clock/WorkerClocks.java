@@ -9,8 +9,10 @@ import java.util.List;
  * together, so that each gateway is judged against the others. Not thread-safe.
  */
 public final class WorkerClocks {
-  /** Longer than workers can disagree about the market offset while both are sources. */
-  private static final long OFFSET_TRANSITION_NS = 3_000_000_000L;
+  private static final long BLOCK_DURATION_NS = 50_000_000;
+
+  /** Market time can slew away from a fit that is older than this. */
+  private static final long MAX_FIT_AGE_NS = 3_000_000_000L;
 
   /** A smaller movement of market time since a fit is within the fit's own uncertainty. */
   private static final long MAX_STALE_FIT_ERROR_NS = 20_000;
@@ -22,55 +24,35 @@ public final class WorkerClocks {
   private static final double OFFSET_SLEW_RATE = 100e-6;
 
   /** A larger change of the market offset follows a step of the clocks, and applies at once. */
-  private static final long MAX_OFFSET_LAG_NS = 1_000_000;
+  static final long MAX_OFFSET_LAG_NS = 1_000_000;
 
-  /** A common offset that is further from the one that the baselines imply includes a queue. */
-  private static final double MAX_COMMON_OFFSET_ERROR_NS = 30_000;
+  /** A node corrects a jump of its market time within about 3 s, which is 60 blocks. */
+  private static final double MOVEMENT_RETENTION = 1 - 1.0 / 60;
 
-  // Market time slews by less than the first in 3 s, and a node detects a jump beyond the second.
-  private static final double MIN_COMMON_JUMP_NS = 100_000;
-  private static final double MAX_COMMON_JUMP_NS = 1_500_000;
-
-  /** A node has corrected its own jump within this time. */
-  private static final long COMMON_JUMP_DURATION_NS = 3_000_000_000L;
-
-  /** A shared movement that follows another one within this time is the firms' own. */
-  private static final long MIN_COMMON_JUMP_INTERVAL_NS = 60_000_000_000L;
+  /** Converts a median absolute deviation to a normal distribution's standard deviation. */
+  private static final double DEVIATIONS_PER_SCATTER = 1.5;
 
   final int workerId;
   final ClockSettings settings;
-  final CommonShift common = new CommonShift();
-  final Envelope.Common commonEnvelope = new Envelope.Common();
-  final JumpTracker.SteadyProbe steadyProbe = new JumpTracker.SteadyProbe();
-
-  /** Added to every half round trip. It changes only with a fit, so the next one sees one value. */
-  double commonDelayNs;
 
   /** The estimators that have a probe in the open block. */
   private final List<GatewayClockEstimator> activeEstimators = new ArrayList<>();
 
   private final BitSet votedFirmIds = new BitSet();
-  private final FirmVotes provenShiftVotes = new FirmVotes();
-  private final FirmVotes impliedOffsetVotes = new FirmVotes();
+  private final FirmVotes slewVotes = new FirmVotes();
   private MarketFit fit = MarketFit.NONE;
   private long fitTimeNs;
   private boolean isFitOverdue;
   private long utcOffsetNs;
 
-  /** The sum of the proven shifts that the firms have shared. */
-  private double commonProvenShiftNs;
+  private double commonOffsetNs;
+  private double netMovementNs;
+  private double recentMovementNs;
+  private boolean hasPeers;
 
-  /** The values of {@link #commonProvenShiftNs} in the last 3 s. */
-  private final SampleWindow recentProvenShiftsNs = new SampleWindow(60);
+  /** The part of {@link #commonOffsetNs} that a firm without peers has caused. */
+  private double unsharedOffsetNs;
 
-  private double commonJumpNs;
-  private long commonJumpEndNs;
-  private long nextCommonJumpTimeNs = Long.MIN_VALUE;
-
-  /** The median of {@link ShiftTracker#getImpliedCommonOffsetNs()}, if enough firms voted. */
-  private double impliedOffsetNs;
-
-  private boolean hasImpliedOffset;
   private long blockStartNs;
   private long blockNumber;
   private long offsetChangeTimeNs;
@@ -89,16 +71,20 @@ public final class WorkerClocks {
 
   /** Sets the leader's latest fit, which applies from each gateway's next probe. */
   public void setFit(MarketFit newFit, long marketTimeNs) {
-    long changeNs = Math.abs(newFit.getMarketOffsetNs() - fit.getMarketOffsetNs());
+    // A shift that the firms share moves from their errors to the market offset, and so changes no
+    // correction.
+    long changeNs =
+        newFit.getMarketOffsetNs()
+            - fit.getMarketOffsetNs()
+            - (newFit.getCommonShiftNs() - fit.getCommonShiftNs());
     if (changeNs != 0) {
-      long lagNs =
-          getOffsetLagNs(marketTimeNs) + newFit.getMarketOffsetNs() - fit.getMarketOffsetNs();
+      long lagNs = getOffsetLagNs(marketTimeNs) + changeNs;
       initialOffsetLagNs = fit.isFitted() && Math.abs(lagNs) <= MAX_OFFSET_LAG_NS ? lagNs : 0;
       offsetChangeTimeNs = marketTimeNs;
     }
-    if (fit.isFitted() && !common.hasPeers()) {
+    if (fit.isFitted() && !hasPeers) {
       // Without peers, only the service hosts' wall clocks show how far market time has slewed.
-      commonProvenShiftNs +=
+      commonOffsetNs +=
           Numbers.clampMagnitude(
               (double) (newFit.getUtcOffsetNs() - fit.getUtcOffsetNs()),
               MAX_MARKET_SLEW_RATE * Math.abs(marketTimeNs - fitTimeNs));
@@ -106,7 +92,6 @@ public final class WorkerClocks {
     fit = newFit;
     fitTimeNs = marketTimeNs;
     isFitOverdue = false;
-    commonDelayNs = commonEnvelope.getBaselineDelayNs();
   }
 
   /**
@@ -120,7 +105,7 @@ public final class WorkerClocks {
     utcOffsetNs = newUtcOffsetNs;
     long ageNs = marketTimeNs - fitTimeNs;
     long changeNs = utcOffsetNs - fit.getUtcOffsetNs();
-    isFitOverdue = ageNs > OFFSET_TRANSITION_NS;
+    isFitOverdue = ageNs > MAX_FIT_AGE_NS;
     if (fit.isFitted()
         && isFitOverdue
         && Math.abs(changeNs) > MAX_STALE_FIT_ERROR_NS + marketBoundNs) {
@@ -131,7 +116,7 @@ public final class WorkerClocks {
 
   /** Ends the open block if it is due. Call it with each probe's arrival time, before the probe. */
   public void advanceTo(long marketTimeNs, long marketBoundNs) {
-    if (marketTimeNs - blockStartNs >= ProbeBlock.DURATION_NS) {
+    if (Math.abs(marketTimeNs - blockStartNs) >= BLOCK_DURATION_NS) {
       startBlock(marketTimeNs, marketBoundNs);
     }
   }
@@ -146,13 +131,9 @@ public final class WorkerClocks {
     return fit;
   }
 
-  /** Returns the envelopes' common offset, without the part that a standing queue has caused. */
+  /** Returns the slew that the worker's firms have shared. It is taken to be market time's. */
   double getCommonOffsetNs() {
-    double offsetNs = commonEnvelope.getOffsetNs();
-    return hasImpliedOffset
-        ? impliedOffsetNs
-            + Numbers.clampMagnitude(offsetNs - impliedOffsetNs, MAX_COMMON_OFFSET_ERROR_NS)
-        : offsetNs;
+    return commonOffsetNs;
   }
 
   /**
@@ -164,11 +145,16 @@ public final class WorkerClocks {
   }
 
   /**
-   * Returns the size of a recent movement that the firms share, or 0. It can be a jump of market
-   * time that is too small for the node to detect, and that the node has yet to correct.
+   * Returns a limit on a recent movement that the firms share. It can be a jump of market time that
+   * is too small for the node to detect, and that the node has yet to correct.
    */
-  double getCommonJumpNs() {
-    return commonJumpNs;
+  double getRecentMovementNs() {
+    return 2 * recentMovementNs;
+  }
+
+  /** Returns whether several firms voted in the last block. */
+  boolean hasPeers() {
+    return hasPeers;
   }
 
   long getUtcOffsetNs() {
@@ -192,82 +178,37 @@ public final class WorkerClocks {
     }
   }
 
-  /** Uses the one vote of the estimator's firm, if the estimator can vote. */
-  private boolean tryVote(GatewayClockEstimator estimator, Baseline baseline) {
-    if (estimator.getStatus().isBeyondWindow()
-        || baseline.getBlockCount() == 0
-        || votedFirmIds.get(estimator.firmId)) {
-      return false;
-    }
-    votedFirmIds.set(estimator.firmId);
-    return true;
-  }
-
   private void closeBlock(long marketBoundNs) {
+    double slewNs = 0;
     for (int index = 0; index < activeEstimators.size(); index++) {
-      GatewayClockEstimator estimator = activeEstimators.get(index);
-      ShiftTracker shift = estimator.getShiftTracker();
-      if (shift.block.isComplete() && tryVote(estimator, shift.baseline)) {
-        common.addVote(shift);
+      GatewayClockEstimator gateway = activeEstimators.get(index);
+      if (gateway.estimator.closeBlock() && !votedFirmIds.get(gateway.firmId)) {
+        votedFirmIds.set(gateway.firmId);
+        slewNs = gateway.estimator.computeVoteNs();
+        slewVotes.addVote(slewNs);
       }
     }
-    common.countVotes(marketBoundNs);
-    votedFirmIds.clear();
-    for (int index = 0; index < activeEstimators.size(); index++) {
-      GatewayClockEstimator estimator = activeEstimators.get(index);
-      ShiftTracker shift = estimator.getShiftTracker();
-      shift.closeBlock(blockStartNs + ProbeBlock.DURATION_NS / 2, common);
-      if (shift.wasBlockAccepted() && tryVote(estimator, shift.envelope.baseline)) {
-        shift.addEnvelopeVote(commonEnvelope);
-      }
+    hasPeers = slewVotes.getCount() > 1;
+    double movementNs = slewVotes.findMedian(0);
+    if (!hasPeers) {
+      // A single firm's slew is market time's as far as the error of market time allows.
+      movementNs =
+          Numbers.clampMagnitude(unsharedOffsetNs + slewNs, (double) marketBoundNs)
+              - unsharedOffsetNs;
+      unsharedOffsetNs += movementNs;
     }
-    commonEnvelope.countVotes();
+    commonOffsetNs += movementNs;
+    double retention = isFitOverdue ? 1 : MOVEMENT_RETENTION;
+    netMovementNs = retention * netMovementNs + movementNs;
+    recentMovementNs =
+        Math.max(
+            retention * recentMovementNs, Math.max(Math.abs(netMovementNs), Math.abs(movementNs)));
+    double peerDeviationNs = DEVIATIONS_PER_SCATTER * slewVotes.takeScatter();
     for (int index = 0; index < activeEstimators.size(); index++) {
-      activeEstimators.get(index).getShiftTracker().updateEnvelope(commonEnvelope);
+      activeEstimators.get(index).estimator.updateBaseline(peerDeviationNs);
     }
-    countProvenShifts();
-    compareBaselines();
     activeEstimators.clear();
     votedFirmIds.clear();
     blockNumber++;
-  }
-
-  private void countProvenShifts() {
-    votedFirmIds.clear();
-    for (int index = 0; index < activeEstimators.size(); index++) {
-      GatewayClockEstimator estimator = activeEstimators.get(index);
-      ShiftTracker shift = estimator.getShiftTracker();
-      shift.proven.setCommonTotal(commonProvenShiftNs);
-      if (shift.isSettled() && tryVote(estimator, shift.baseline)) {
-        provenShiftVotes.addVote(shift.proven.getShiftNs());
-        impliedOffsetVotes.addVote(shift.getImpliedCommonOffsetNs());
-      }
-    }
-    commonProvenShiftNs += provenShiftVotes.takeMedian(0);
-    updateCommonJump();
-  }
-
-  private void updateCommonJump() {
-    recentProvenShiftsNs.addValue(commonProvenShiftNs);
-    double rangeNs = recentProvenShiftsNs.getMax() - recentProvenShiftsNs.getQuantile(0);
-    commonJumpNs = 0;
-    if (rangeNs > MIN_COMMON_JUMP_NS) {
-      if (blockStartNs >= nextCommonJumpTimeNs) {
-        commonJumpEndNs = blockStartNs + COMMON_JUMP_DURATION_NS;
-      }
-      nextCommonJumpTimeNs = blockStartNs + MIN_COMMON_JUMP_INTERVAL_NS;
-      commonJumpNs = blockStartNs < commonJumpEndNs ? Math.min(rangeNs, MAX_COMMON_JUMP_NS) : 0;
-    }
-  }
-
-  private void compareBaselines() {
-    hasImpliedOffset = impliedOffsetVotes.getCount() >= CommonShift.MIN_VOTE_COUNT;
-    impliedOffsetNs = impliedOffsetVotes.takeMedian(impliedOffsetNs);
-    for (int index = 0; hasImpliedOffset && index < activeEstimators.size(); index++) {
-      ShiftTracker shift = activeEstimators.get(index).getShiftTracker();
-      if (shift.isSettled()) {
-        shift.updateBaselineMismatch(impliedOffsetNs);
-      }
-    }
   }
 }

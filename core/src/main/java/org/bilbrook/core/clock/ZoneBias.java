@@ -21,9 +21,6 @@ final class ZoneBias {
   /** The prior deviation of a time source's bias. */
   private static final double PRIOR_DEVIATION_NS = 30_000;
 
-  /** An error that is uniform within its limit has this deviation per limit. */
-  private static final double DEVIATION_PER_LIMIT = 1 / Math.sqrt(3);
-
   // The rank correlations, in standard errors, between which reports gain their full weight.
   private static final double MIN_TREND_SCORE = 3.3;
   private static final double FULL_TREND_SCORE = 4.3;
@@ -122,7 +119,10 @@ final class ZoneBias {
     double offsetSumNs = 0;
     for (Clock each : references) {
       double precision =
-          1 / (1 + each.pathVariance + Numbers.square(DEVIATION_PER_LIMIT * each.limitNs));
+          1
+              / (1
+                  + each.pathVariance
+                  + Numbers.square(ErrorModel.estimateDeviationNs(each.limitNs)));
       precisionSum += precision;
       offsetSumNs += precision * each.offsetNs;
     }

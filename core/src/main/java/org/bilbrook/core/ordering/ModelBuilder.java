@@ -227,11 +227,7 @@ public final class ModelBuilder {
 
   private static void applyPenalties(
       Map<Integer, GatewayModel> entries, GatewayModel defaultEntry, Collection<Residual> all) {
-    List<int[]> competitorKnotsNs = findCompetitorKnots(entries.values(), defaultEntry);
-    RacePenalty racePenalty = createRacePenalty(competitorKnotsNs);
-    var jitterPenalty =
-        new RacePenalty(
-            competitorKnotsNs, RacePenalty.JITTER_RACE_SIZE, RacePenalty.MAX_JITTER_SHARE);
+    var racePenalty = new RacePenalty(entries.values(), defaultEntry);
     for (Residual residual : all) {
       entries.computeIfPresent(
           residual.summary().gatewayId(),
@@ -241,10 +237,7 @@ public final class ModelBuilder {
                   entry.getShapeOffsetNs(),
                   limitEarlyShift(
                       entry.getShapeOffsetNs(),
-                      residual.isDegraded()
-                          ? residual.computePenaltyNs(racePenalty, entry.getShapeOffsetNs())
-                          : residual.computeJitterPenaltyNs(
-                              jitterPenalty, entry.getShapeOffsetNs())),
+                      racePenalty.computePenaltyNs(residual, entry.getShapeOffsetNs())),
                   entry.copyKnotsNs()));
     }
   }
@@ -252,17 +245,6 @@ public final class ModelBuilder {
   /** Returns {@code penaltyNs}, raised as far as {@link #MAX_EARLY_SHIFT_NS} requires. */
   private static int limitEarlyShift(int shapeOffsetNs, int penaltyNs) {
     return Math.max(penaltyNs, shapeOffsetNs - MAX_EARLY_SHIFT_NS);
-  }
-
-  private static RacePenalty createRacePenalty(List<int[]> competitorKnotsNs) {
-    return new RacePenalty(competitorKnotsNs, RacePenalty.RACE_SIZE, 1.0 / RacePenalty.RACE_SIZE);
-  }
-
-  private static List<int[]> findCompetitorKnots(
-      Collection<GatewayModel> entries, GatewayModel defaultEntry) {
-    List<int[]> healthyKnotsNs =
-        entries.stream().filter(e -> e.getFlags() == 0).map(GatewayModel::copyKnotsNs).toList();
-    return healthyKnotsNs.isEmpty() ? List.of(defaultEntry.copyKnotsNs()) : healthyKnotsNs;
   }
 
   private static GatewayModel createEntry(
@@ -332,19 +314,13 @@ public final class ModelBuilder {
   }
 
   private static boolean hasMaterialPenaltyChange(Collection<Residual> residuals, Model model) {
-    List<Residual> degraded = residuals.stream().filter(Residual::isDegraded).toList();
-    if (degraded.isEmpty()) {
-      return false;
-    }
-    RacePenalty racePenalty =
-        createRacePenalty(
-            findCompetitorKnots(model.getEntries().values(), model.getDefaultEntry()));
-    for (Residual residual : degraded) {
+    var racePenalty = new RacePenalty(model.getEntries().values(), model.getDefaultEntry());
+    for (Residual residual : residuals) {
       GatewayModel entry = model.getEntry(residual.summary().gatewayId());
       int errorNs =
           limitEarlyShift(
                   entry.getShapeOffsetNs(),
-                  residual.computePenaltyNs(racePenalty, entry.getShapeOffsetNs()))
+                  racePenalty.computePenaltyNs(residual, entry.getShapeOffsetNs()))
               - entry.getPenaltyNs();
       double maxErrorNs = MAX_PENALTY_ERROR_RATIO * residual.shape().getDeviationNs();
       if (Math.abs(errorNs) > Math.max(MIN_PENALTY_ERROR_NS, maxErrorNs)) {

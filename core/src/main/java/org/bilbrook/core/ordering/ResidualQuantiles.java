@@ -28,15 +28,6 @@ final class ResidualQuantiles {
 
   private static final int MAX_OFFSET_DEVIATION_NS = 1_000_000;
 
-  /**
-   * How far the outer knots move outward, in units of an outlier's deviation beyond {@link
-   * #MAX_RESOLVED_DEVIATION_NS}. An unresolved offset recurs in every race, where a large gap
-   * between two times is more likely that offset than a real gap. See journal/path-asymmetry.md.
-   */
-  private static final double[] TAIL_EXTENSIONS = {8, 7, 6, 5};
-
-  private static final int MAX_RESOLVED_DEVIATION_NS = 3_000;
-
   /** Below this many arrivals per jitter deviation, stamps are almost never exchanged. */
   private static final double MIN_ARRIVAL_DENSITY = 0.02;
 
@@ -64,15 +55,19 @@ final class ResidualQuantiles {
   }
 
   /**
-   * Returns the knots of the reassigned jitter plus a normal error of the learned offset.
+   * Returns the knots of the reassigned jitter.
    *
    * @param arrivalsPerSecond rate of distinct clock readings; a basket of orders counts once
    */
-  static int[] computeQuantiles(
-      int[] jitterKnotsNs, double arrivalsPerSecond, int offsetDeviationNs) {
+  static int[] reassignJitter(int[] jitterKnotsNs, double arrivalsPerSecond) {
     int[] jitterNs =
         roundKnots(i -> Math.max(-MAX_JITTER_NS, Math.min(MAX_JITTER_NS, jitterKnotsNs[i])));
     int[] reassignedNs = computeReassignedQuantiles(jitterNs, arrivalsPerSecond / 1e9);
+    return preserveSymmetry(jitterNs, reassignedNs);
+  }
+
+  /** Returns the knots of the reassigned jitter plus a normal error of the learned offset. */
+  static int[] addOffsetError(int[] reassignedNs, int offsetDeviationNs) {
     Shape reassigned = new Shape(reassignedNs);
     int deviationNs =
         Math.max(MIN_OFFSET_DEVIATION_NS, Math.min(MAX_OFFSET_DEVIATION_NS, offsetDeviationNs));
@@ -82,22 +77,14 @@ final class ResidualQuantiles {
             i ->
                 reassignedNs[Shape.MEDIAN_INDEX]
                     + reassigned.getDifferenceQuantileNs(offsetError, getKnotProbability(i)));
-    // Rounding must not give symmetric jitter an offset: strict_reported_bounds relies on that.
+    return preserveSymmetry(reassignedNs, knotsNs);
+  }
+
+  /** Rounding must not give symmetric jitter an offset: strict_reported_bounds relies on that. */
+  private static int[] preserveSymmetry(int[] jitterNs, int[] knotsNs) {
     return isSymmetric(jitterNs)
         ? roundKnots(i -> Math.rint((knotsNs[i] - knotsNs[Shape.BIN_COUNT - i]) / 2.0))
         : knotsNs;
-  }
-
-  /** Returns {@code knotsNs} with tails that cover an offset which probes cannot resolve. */
-  static int[] extendTails(int[] knotsNs, int outlierDeviationNs) {
-    int deviationNs = Math.max(MAX_RESOLVED_DEVIATION_NS, outlierDeviationNs);
-    int unresolvedNs = Math.min(MAX_OFFSET_DEVIATION_NS, deviationNs) - MAX_RESOLVED_DEVIATION_NS;
-    int[] extendedNs = knotsNs.clone();
-    for (int i = 0; i < TAIL_EXTENSIONS.length; i++) {
-      extendedNs[i] -= (int) (TAIL_EXTENSIONS[i] * unresolvedNs);
-      extendedNs[Shape.BIN_COUNT - i] += (int) (TAIL_EXTENSIONS[i] * unresolvedNs);
-    }
-    return extendedNs;
   }
 
   private static boolean isSymmetric(int[] knotsNs) {

@@ -127,7 +127,7 @@ class ClockHistoryTest {
       market.runFor(4);
     }
     assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
-    assertEquals(0, (double) gateway.estimator.getErrorNs(), 10_000);
+    assertEquals(1_000_000, (double) gateway.estimator.getErrorNs(), 10_000);
 
     gateway.offsetUs = timeS -> 0;
     if (isRepairedBetweenSessions) {

@@ -15,6 +15,7 @@ class CommonMovementTest {
 
   private final SimulatedMarket market = new SimulatedMarket(1, 1);
 
+  /** The transits are those of a step to a new consensus, so only the bounds can be required. */
   @ParameterizedTest
   @CsvSource({
     "500, 6.2, 1e-9",
@@ -23,10 +24,14 @@ class CommonMovementTest {
     "500, 6.4, 1",
     "-500, 6.4, 1"
   })
-  void repairOfPeersDoesNotCancelStep(double stepUs, double repairTimeS, double durationS) {
+  void stepWithRepairOfPeersStaysWithinDeclaredBounds(
+      double stepUs, double repairTimeS, double durationS) {
     addRepairedPeers(-stepUs, repairTimeS, durationS);
 
-    assertFinalState(addDistantGateway(stepUs), ClockStatus.BOUND_REFUTED);
+    addDistantGateway(stepUs);
+    market.runFor(13);
+
+    market.gateways.forEach(each -> assertEquals(0, each.violationCount));
   }
 
   @ParameterizedTest
@@ -87,9 +92,27 @@ class CommonMovementTest {
     assertFinalState(addDistantGateway(0), ClockStatus.HEALTHY);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {-700, 700})
+  void workerWhoseFirmsLogOnAfterCommonStepHasTheSameCorrections(double stepUs) {
+    var twoWorkers = new SimulatedMarket(3, 2);
+    for (int index = 0; index < 8; index++) {
+      twoWorkers.addGateway(0, 0, 20, 400).offsetUs = timeS -> timeS < 4 ? 0 : stepUs;
+    }
+    twoWorkers.runFor(8);
+    for (int index = 0; index < 4; index++) {
+      twoWorkers.addGateway(1, stepUs, 20, 400);
+    }
+    twoWorkers.runFor(8);
+
+    long expectedNs = twoWorkers.gateways.get(0).estimator.getCorrectionNs();
+    for (SimulatedGateway gateway : twoWorkers.gateways) {
+      assertEquals((double) expectedNs, (double) gateway.estimator.getCorrectionNs(), 10_000);
+    }
+  }
+
   /** One peer steps a block before the other four. */
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void staggeredStepOfPeersDoesNotOscillateCorrections() {
     for (double stepTimeS : new double[] {6.61, 6.66, 6.67, 6.68, 6.695}) {
       market.addGateway(0, 0, 20, 30).offsetUs = timeS -> timeS < stepTimeS ? 0 : 500;

@@ -236,9 +236,11 @@ class GatewayClockEstimatorTest {
                   random.nextLong() >> shift,
                   random.nextLong() >> random.nextInt(64),
                   random.nextInt(20) / 19);
+      if (seed % 2 == 0 || random.nextInt(50) == 0) {
+        probe.setRawMonotonicNs(nowNs + (random.nextLong() >> shift));
+      }
       worker.advanceTo(nowNs, 0);
       estimator.addProbe(probe, nowNs, 0);
-      estimator.addStandbyEcho(probe.getEchoNs(), probe.getMonotonicNs());
       estimator.observeOrders(1, probe.getReadingNs(), probe.getReadingNs());
 
       assertTrue(

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -39,7 +38,6 @@ class GoodClockPropertyTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-good-clocks-leave-reported-bounds.md")
   void queueThatChangesDirectionMovesNoGoodClock() {
     assertNoViolations(410);
   }

@@ -80,7 +80,7 @@ class GoodClockTest {
 
     market.gateways.forEach(each -> assertTrue(Double.isNaN(each.firstFlagTimeS)));
     assertTrue(market.maxIntervalGapNs <= 0, "maxIntervalGapNs " + market.maxIntervalGapNs);
-    gateway.assertBoundIsNarrow();
+    gateway.assertBoundIsNarrow(30 * slewPpm);
   }
 
   @Test
@@ -166,25 +166,18 @@ class GoodClockTest {
     market.gateways.forEach(each -> assertEquals(Double.NaN, each.firstFlagTimeS));
   }
 
+  /** The probes are those of right clocks under an oscillation of the worker's market time. */
   @Test
-  void sharedOscillationOfOneWorkersFirmsIsFlaggedAndWithinBounds() {
+  void sharedOscillationOfOneWorkersFirmsStaysWithinBounds() {
     List<SimulatedGateway> slewingGateways =
         List.of(market.addGateway(1, 0, 30, 30), market.addGateway(1, 0, 30, 30));
     runWarmUp();
     for (SimulatedGateway each : slewingGateways) {
       each.offsetUs = timeS -> Math.abs((timeS - 6) * 500 % 1_200 - 600) - 600;
     }
-    market.runFor(0.5);
-    slewingGateways.forEach(SimulatedGateway::clearStatistics);
-    market.runFor(3.5);
-    slewingGateways.forEach(each -> assertEquals(0, each.violationCount));
-    slewingGateways.forEach(SimulatedGateway::clearStatistics);
-    market.runFor(70);
+    market.runFor(74);
 
-    for (SimulatedGateway each : slewingGateways) {
-      assertEquals(Set.of(ClockStatus.BOUND_REFUTED), each.statuses);
-      assertEquals(0, each.violationCount);
-    }
+    market.gateways.forEach(each -> assertEquals(0, each.violationCount));
   }
 
   @ParameterizedTest

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.Set;
 import org.bilbrook.core.ordering.ModelBuilder;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.GatewayModel;
@@ -79,13 +78,17 @@ class KnownClockIssuesTest {
         "residual " + residualNs);
   }
 
+  /** The probes are those of a clock that drifts with market time, among right peers. */
   @Test
-  void goodClockIsNotFlaggedWhenPeersDriftTogether() {
+  void goodClockIsOrderedWithPeersThatDriftTogether() {
     runWarmUp();
     market.gateways.subList(1, 12).forEach(peer -> peer.offsetUs = createRamp(0, 200, 7, 2));
     market.runFor(6);
 
-    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+    long peerCorrectionNs = market.gateways.get(1).estimator.getCorrectionNs();
+    assertEquals(
+        200_000, (double) (peerCorrectionNs - gateway.estimator.getCorrectionNs()), 10_000);
+    market.gateways.forEach(each -> assertEquals(0, each.violationCount));
   }
 
   private void runWarmUp() {

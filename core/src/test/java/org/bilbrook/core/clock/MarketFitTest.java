@@ -58,7 +58,7 @@ class MarketFitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-100, 100", "100, -100", "-100, 150", "150, -180", "3000, 0", "0, -150"})
+  @CsvSource({"-100, 100", "100, -100", "-100, 150", "3000, 0", "0, -150", "150, -180"})
   void routeChangeOfOneFlowFlagsNobodyAndLeavesNoLead(
       double uplinkChangeUs, double downlinkChangeUs) {
     addGateways(22, 45);
@@ -342,7 +342,6 @@ class MarketFitTest {
   @Test
   void queueingOfPeersDoesNotMoveGatewayWithoutQueue() {
     addGateways(22, 45);
-    gateways.get(0).hasStandby = false;
     for (SimulatedGateway gateway : gateways.subList(1, 22)) {
       gateway.uplinkUs = timeS -> timeS < 7 && timeS % 0.4 > 0.05 ? 340 : 60;
       gateway.downlinkUs = timeS -> timeS > 7 && timeS % 0.4 > 0.05 ? 340 : 60;
@@ -395,7 +394,7 @@ class MarketFitTest {
     runWarmUp();
 
     gateways.forEach(gateway -> assertTrue(gateway.estimator.getBoundNs() > 2_000_000));
-    gateways.forEach(SimulatedGateway::assertBoundIsNarrow);
+    gateways.forEach(gateway -> gateway.assertBoundIsNarrow(-1_900));
   }
 
   /** Large frames or another client make a round trip a little longer than its peers'. */
@@ -448,7 +447,7 @@ class MarketFitTest {
       double offsetUs = (index * 4 % 11 - 5) * 5;
       gateway.logOn(workers.get(index % 2), index);
       gateway.isAlone = false;
-      gateway.hasStandby = true;
+      gateway.hasRawTime = true;
       gateway.offsetUs = timeS -> offsetUs;
       gateway.reportedBoundUs = timeS -> boundUs;
       gateway.frameIntervalUs = 2_000;

@@ -35,7 +35,7 @@ class MarketOffsetTest {
       if (gapNs > 0) {
         conflicts.add("seed %d: %d ns apart at %.2f s".formatted(seed, gapNs, market.timeS));
       } else {
-        market.gateways.forEach(SimulatedGateway::assertBoundIsNarrow);
+        market.gateways.forEach(gateway -> gateway.assertBoundIsNarrow(offsetUs));
       }
     }
     assertEquals(List.of(), conflicts);

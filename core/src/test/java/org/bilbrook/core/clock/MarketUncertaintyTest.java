@@ -80,7 +80,7 @@ class MarketUncertaintyTest {
     market.runFor(6);
 
     assertEquals(Set.of(ClockStatus.COLD, ClockStatus.HEALTHY), gateway.statuses);
-    gateway.assertBoundIsNarrow();
+    gateway.assertBoundIsNarrow(market.utcOffsetNs / 1e3);
     assertIntervalsIntersect();
   }
 

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.Set;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Backdating by 200 us at five orders a second. */
@@ -25,7 +24,6 @@ class QuietBackdatingTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-backdating-flag-outlasts-cause.md")
   void backdaterWithOverestimatedExcessKeepsFlagAfterLogon() {
     for (long seed = 1; seed <= 10; seed++) {
       // Each order waits for nearly a whole frame interval, which the excess includes.

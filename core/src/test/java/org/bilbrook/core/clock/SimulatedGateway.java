@@ -18,6 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class SimulatedGateway {
   static final long EPOCH_NS = 1_800_000_000_000_000_000L;
 
+  /** The widest report of the good clocks with which the tests surround a gateway. */
+  private static final double PEER_REPORT_US = 45;
+
   final Random random;
   final int gatewayId;
   WorkerClocks worker;
@@ -29,10 +32,9 @@ final class SimulatedGateway {
   /** Whether it is fitted regularly, among the baselines of good clocks on its first path. */
   boolean isFitted;
 
-  /** Whether it echoes the timestamps of a standby connection, whose route never changes. */
-  boolean hasStandby;
+  /** Whether its probes have raw time. */
+  boolean hasRawTime;
 
-  private double standbySendS;
   private double fitDueS;
 
   DoubleUnaryOperator offsetUs = timeS -> 20;
@@ -89,6 +91,11 @@ final class SimulatedGateway {
   private double echoArrivalS;
   private double replyArrivalS = -0.5e-3;
   private double arrivalS;
+
+  // How far the clock can be from the ends of the last two probes' own brackets.
+  private double probeRadiusNs;
+  private double previousProbeRadiusNs;
+
   private long watermarkNs = Long.MIN_VALUE;
 
   SimulatedGateway(long seed) {
@@ -139,7 +146,6 @@ final class SimulatedGateway {
   /** Has no frames or orders until {@code endS}, when the reply to a logon arrives. */
   void skipUntil(double endS) {
     timeS = Math.max(timeS, endS);
-    standbySendS = timeS;
     replyArrivalS = timeS;
     replyTimeS = timeS - drawDelayS(downlinkUs, downlinkQueueingUs);
   }
@@ -167,20 +173,30 @@ final class SimulatedGateway {
     return boundSumUs / orderCount;
   }
 
-  /** Asserts that the bound is within 25% of what the report and the last probe alone prove. */
+  /**
+   * Asserts {@link #assertBoundIsNarrow(double)} in a market whose firms agree with market time.
+   */
   void assertBoundIsNarrow() {
-    double correctionNs = (double) estimator.getCorrectionNs();
+    assertBoundIsNarrow(0);
+  }
+
+  /**
+   * Asserts that the bound is within 25% of what the report and the last two probes prove, with a
+   * correction of at most the clock's error. The limit uses only injected values.
+   *
+   * @param firmsOffsetUs the injected offset of the firms' time from market time
+   */
+  void assertBoundIsNarrow(double firmsOffsetUs) {
+    double errorNs = 1e3 * Math.abs(offsetUs.applyAsDouble(timeS) - firmsOffsetUs);
     double causalNs =
-        1e9 * Math.max(arrivalS - timeS, echoArrivalS - echoTimeS)
-            + CausalBracket.MAX_SLEW_RATE * probe.getHeldNs()
-            + Math.abs(correctionNs - 1e3 * offsetUs.applyAsDouble(timeS))
-            + 8e3 * jitterUs.applyAsDouble(timeS)
-            + nodeBoundNs;
-    long reportNs =
-        probe.getReportedBoundNs()
-            + Math.abs(estimator.getCorrectionNs() - worker.getFit().getMarketOffsetNs())
-            + worker.getFit().getBoundMarginNs();
-    double limitNs = 1.25 * Math.max(causalNs, (double) reportNs);
+        Math.max(probeRadiusNs, previousProbeRadiusNs) + 8e3 * jitterUs.applyAsDouble(timeS);
+    // This clock's own path and report confine the firms' time.
+    double reportUs = Math.max(0, reportedBoundUs.applyAsDouble(timeS));
+    double marginUs =
+        Math.max(uplinkUs.applyAsDouble(timeS), downlinkUs.applyAsDouble(timeS))
+            + Math.min(reportUs, PEER_REPORT_US);
+    double limitNs =
+        1.25 * (Math.max(causalNs, 1e3 * (reportUs + marginUs)) + errorNs + nodeBoundNs);
     assertTrue(
         estimator.getBoundNs() <= limitNs,
         "bound " + estimator.getBoundNs() + " ns exceeds " + limitNs + " ns");
@@ -213,7 +229,6 @@ final class SimulatedGateway {
               0,
               0,
               0,
-              0,
               0);
       summaries.add(new ClockSummary(id, ClockStatus.HEALTHY, own.jitterKnotsNs(), 0, 0, 0, path));
     }
@@ -234,10 +249,18 @@ final class SimulatedGateway {
         readClockNs(timeS),
         monotonicNs,
         toNs(echoTimeS) + nodeErrorNs,
-        monotonicNs - readMonotonicNs(echoArrivalS),
+        hasRawTime
+            ? readRawNs(timeS) - readRawNs(echoArrivalS)
+            : monotonicNs - readMonotonicNs(echoArrivalS),
         boundUs < 0 ? Probe.NO_BOUND : Math.round(boundUs * 1e3),
         stepCount);
+    probe.setRawMonotonicNs(hasRawTime ? readRawNs(timeS) : Probe.NO_RAW_TIME);
     arrivalS = Math.max(arrivalS, timeS + drawDelayS(uplinkUs, uplinkQueueingUs));
+    previousProbeRadiusNs = probeRadiusNs;
+    probeRadiusNs =
+        1e9 * Math.max(arrivalS - timeS, echoArrivalS - echoTimeS)
+            + (hasRawTime ? CausalBracket.MAX_RATE_ERROR : CausalBracket.MAX_SLEW_RATE)
+                * probe.getHeldNs();
     if (echoTimeS == replyTimeS) {
       replyTimeS = arrivalS + 10e-6;
       replyArrivalS = replyTimeS + drawDelayS(downlinkUs, downlinkQueueingUs);
@@ -248,11 +271,6 @@ final class SimulatedGateway {
       worker.advanceTo(toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
     }
     estimator.addProbe(probe, toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
-    if (hasStandby && timeS > standbySendS + 1e-3) {
-      double standbyArrivalS = standbySendS + (80 + 10 * random.nextExponential()) / 1e6;
-      estimator.addStandbyEcho(toNs(standbySendS), readMonotonicNs(standbyArrivalS));
-      standbySendS += GatewayClockEstimator.STANDBY_INTERVAL_NS / 1e9;
-    }
     if (orderProbability < 1 && random.nextDouble() >= orderProbability) {
       return;
     }
@@ -304,9 +322,13 @@ final class SimulatedGateway {
   }
 
   private long readMonotonicNs(double atS) {
-    double errorNs =
-        isMonotonicDisciplined ? 1e3 * offsetUs.applyAsDouble(atS) : 1e9 * atS * monotonicRateError;
-    return monotonicOriginNs + Math.round(atS * 1e9 + errorNs);
+    return isMonotonicDisciplined
+        ? monotonicOriginNs + Math.round(atS * 1e9 + 1e3 * offsetUs.applyAsDouble(atS))
+        : readRawNs(atS);
+  }
+
+  private long readRawNs(double atS) {
+    return monotonicOriginNs + Math.round(atS * 1e9 + 1e9 * atS * monotonicRateError);
   }
 
   static long toNs(double atS) {

@@ -111,7 +111,13 @@ final class SimulatedMarket {
       fit = gateways.isEmpty() || !hasLeader ? MarketFit.NONE : computeFit();
     }
     for (WorkerClocks worker : workers) {
-      worker.startBlock(toNs(getTimeS()), 0);
+      long boundNs =
+          gateways.stream()
+              .filter(each -> each.worker.equals(worker))
+              .mapToLong(each -> each.nodeBoundNs)
+              .max()
+              .orElse(0);
+      worker.startBlock(toNs(getTimeS()), boundNs);
       if (fit.isFitted()
           && blockCount % BLOCKS_PER_FIT == worker.workerId * FIT_DELAY_BLOCK_COUNT) {
         worker.setFit(fit, toNs(getTimeS()));

@@ -76,7 +76,6 @@ class SlowBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
   void repairOnAsymmetricPathEndsFlagAndCorrection() {
     gateway.uplinkUs = timeS -> 1_500;
     gateway.downlinkUs = timeS -> 20;
@@ -109,7 +108,6 @@ class SlowBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
   void flagSurvivesPeriodWithoutReportedBound() {
     gateway.uplinkUs = timeS -> timeS < 8 ? 600 : 1_600;
     gateway.downlinkUs = gateway.uplinkUs;
@@ -119,7 +117,6 @@ class SlowBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
   void flagSurvivesLongerDownlink() {
     gateway.uplinkUs = timeS -> 600;
     gateway.downlinkUs = timeS -> timeS < 8 ? 600 : 1_600;

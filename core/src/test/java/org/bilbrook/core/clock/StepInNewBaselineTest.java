@@ -49,22 +49,6 @@ class StepInNewBaselineTest {
   }
 
   @Test
-  void commonRepairOfPeersDoesNotCancelStepInNewBaseline() {
-    var market = new SimulatedMarket(1, 1);
-    for (int index = 0; index < 5; index++) {
-      SimulatedGateway peer = market.addGateway(0, 0, 20, 30);
-      peer.offsetUs = timeS -> timeS < 16.5 ? -500 : 0;
-      peer.reportedBoundUs = timeS -> timeS < 18 ? 520 : 20;
-    }
-    market.runFor(16);
-    SimulatedGateway gateway = market.addGateway(0, 0, 20, 1_500);
-    gateway.offsetUs = timeS -> timeS < 16.3 ? 0 : 500;
-
-    assertFinalState(market, gateway, ClockStatus.BOUND_REFUTED);
-  }
-
-  @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void stepInFirstEightProbesIsFlaggedAndCorrected() {
     SimulatedMarket market = createMarket(1, 1);
     market.gateways.get(0).frameIntervalUs = 20_000;
@@ -86,7 +70,6 @@ class StepInNewBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void queuesThatResembleReversalOfStepEndNoFlag() {
     assertFinalState(runStepInCongestion(4, 2, 8_000), ClockStatus.BOUND_REFUTED);
   }

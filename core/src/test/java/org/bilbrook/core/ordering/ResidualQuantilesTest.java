@@ -28,7 +28,8 @@ class ResidualQuantilesTest {
     }
 
     int[] knotsNs =
-        ResidualQuantiles.computeQuantiles(jitterKnotsNs, ordersPerSecond, offsetDeviationNs);
+        ResidualQuantiles.addOffsetError(
+            ResidualQuantiles.reassignJitter(jitterKnotsNs, ordersPerSecond), offsetDeviationNs);
 
     for (int i = 0; i < knotsNs.length; i++) {
       int knotNs = knotsNs[i];

@@ -31,7 +31,6 @@ final class FrameReceiver implements DatagramHandler {
   private final Frame frame = new Frame();
   private final UnsafeBuffer datagram =
       new UnsafeBuffer(new byte[DatagramSender.MAX_DATAGRAM_LENGTH]);
-  private final StandbyEchoDecoder standbyEcho = new StandbyEchoDecoder();
   private final SessionTable sessions;
   private final FrameProcessor processor;
   private final OutcomeQueries outcomeQueries;
@@ -73,7 +72,8 @@ final class FrameReceiver implements DatagramHandler {
         return;
       }
       if (templateId == StandbyEchoDecoder.TEMPLATE_ID) {
-        readStandbyEcho(session, buffer, offset, length);
+        // Raw time in probes separates route changes from the clock, so the echo is ignored.
+        GatewayMessages.checkBlock(buffer, offset, length, StandbyEchoDecoder.BLOCK_LENGTH);
         return;
       }
       frame.decode(buffer, offset, length);
@@ -86,14 +86,6 @@ final class FrameReceiver implements DatagramHandler {
       sessions.disconnect(
           session, DisconnectCode.PROTOCOL_ERROR, String.valueOf(e.getMessage()), nowNs);
     }
-  }
-
-  private void readStandbyEcho(
-      GatewaySession session, DirectBuffer buffer, int offset, int length) {
-    int blockLength = StandbyEchoDecoder.BLOCK_LENGTH;
-    int blockOffset = GatewayMessages.checkBlock(buffer, offset, length, blockLength);
-    standbyEcho.wrap(buffer, blockOffset, blockLength, StandbyEchoDecoder.SCHEMA_VERSION);
-    session.estimator.addStandbyEcho(standbyEcho.marketTimeNs(), standbyEcho.receiveTimeNs());
   }
 
   @Override

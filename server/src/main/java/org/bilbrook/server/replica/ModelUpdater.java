@@ -114,7 +114,7 @@ final class ModelUpdater {
     int gatewayId = summary.gatewayId();
     ClockSummary previous = latestSummaries[gatewayId];
     boolean isPenaltyDue =
-        previous == null ? summary.status().isDegraded() : summary.needsLargerPenaltyThan(previous);
+        previous == null ? summary.status().isDegraded() : summary.isUrgentAfter(previous);
     latestSummaries[gatewayId] = summary;
     boolean concernsFlag =
         summary.status().isFlagged()

@@ -22,6 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @CsvSource({"60000, false, 2000", "60000, true, 2000", "1000, true, 20"})
 class PathDelayTest {
+  /** The simulation's delay of 50 us, its jitter of 20 us, and half of the fixture's tick. */
+  private static final long MAX_INITIAL_DELAY_NS = 120_000;
+
   private final OrderEntryFixture fixture;
   private final int ordersPerSecond;
   private SimulatedGateway gateway;
@@ -72,9 +75,11 @@ class PathDelayTest {
     assertEquals(acknowledgedCount, gateway.sequencesByGatewaySequence.size());
     assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), gateway.getRefusalReasons());
     assertEquals(gateway.refusals.size(), fixture.countRefusals());
+    // The report, and the firms' time as far as a report and the initial path confine it.
+    double maxBoundNs = 1.25 * (2 * gateway.reportedBoundNs + MAX_INITIAL_DELAY_NS);
     List<Committed> feed = fixture.leader.readFeed();
     for (Committed order : feed.subList(initialFeedLength, feed.size())) {
-      assertTrue(order.declaredBoundNs() < MILLISECOND_NS, order.toString());
+      assertTrue(order.declaredBoundNs() < maxBoundNs, order.toString());
     }
   }
 

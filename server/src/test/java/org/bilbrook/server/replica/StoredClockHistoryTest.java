@@ -14,13 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredClockHistoryTest {
   private static final ClockHistory HISTORY =
       new ClockHistory(
-          true,
-          true,
-          1_800_000_000_000_000_000L,
-          300_000,
-          1_000_000,
-          100,
-          new KnownError(-500_000, 400_000, 900_000));
+          true, true, 300_000, 150_000, 1_000_000, 100, new KnownError(-500_000, 400_000, 900_000));
 
   /** {@link #HISTORY} in format version 1. It must never change. */
   private static final String VERSION_1_HEX =

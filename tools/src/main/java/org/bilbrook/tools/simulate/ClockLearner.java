@@ -75,10 +75,6 @@ final class ClockLearner {
     }
   }
 
-  void observeStandbyEcho(int gatewayId, long sendTimeNs, long receiveMonotonicNs) {
-    estimators[gatewayId].addStandbyEcho(sendTimeNs, receiveMonotonicNs);
-  }
-
   /** Appends the times and bounds of the frame that {@link #observeFrame} has just seen. */
   void correctOrders(int gatewayId, OrderWindow window, int firstIndex) {
     GatewayClockEstimator estimator = estimators[gatewayId];

@@ -5,7 +5,6 @@ import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayQueue;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.ProbeSampler;
-import org.bilbrook.core.clock.GatewayClockEstimator;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.tools.fault.FaultPlan;
 import org.bilbrook.tools.scenario.GatewaySchedule;
@@ -32,8 +31,6 @@ final class VirtualGateway implements ClockSource {
   private final SimulatedClock clock;
   private final SimulatedPath path;
   private final VirtualIngress ingress;
-  private final VirtualIngress standbyIngress;
-  private final SimulatedPath standbyPath;
   private final List<Fault> faults;
   private final MonotonicOscillator oscillator;
 
@@ -49,8 +46,6 @@ final class VirtualGateway implements ClockSource {
   private final LongArrayQueue replies = new LongArrayQueue();
 
   private long nextLogonNs;
-  private long standbySendNs;
-  private long standbyArrivalNs;
   private long frameTimeNs;
   private long samplerTimeNs;
   private long frameArrivalNs = Long.MIN_VALUE;
@@ -76,8 +71,6 @@ final class VirtualGateway implements ClockSource {
     clock = workload.createGatewayClock(gatewayId);
     SimulatedPath hostPath = workload.createGatewayPath(gatewayId);
     path = hostPath.drawFlow();
-    standbyPath = hostPath.drawFlow();
-    standbyIngress = ingresses.get((gatewayId + 1) % ingresses.size());
     oscillator = workload.createGatewayOscillator(gatewayId);
     slewingClock =
         workload.getClockGroup(gatewayId).slewsMonotonicClock()
@@ -93,7 +86,6 @@ final class VirtualGateway implements ClockSource {
             () -> readMonotonicNs(samplerTimeNs),
             () -> rawOscillator.toReadingNs(samplerTimeNs - startNs));
     sendReply(startNs);
-    sendStandbyTimestamp(startNs);
   }
 
   SimulatedClock getClock() {
@@ -170,12 +162,6 @@ final class VirtualGateway implements ClockSource {
       samplerTimeNs = replies.pollLong();
       sampler.recordServiceTime(replies.pollLong(), readMonotonicNs(samplerTimeNs));
     }
-    if (standbyArrivalNs <= frameTimeNs) {
-      long sendTimeNs = standbyIngress.toMarketTimeNs(standbySendNs);
-      long receiveTimeNs = readMonotonicNs(standbyArrivalNs);
-      learners.forEach(learner -> learner.observeStandbyEcho(gatewayId, sendTimeNs, receiveTimeNs));
-      sendStandbyTimestamp(standbySendNs + GatewayClockEstimator.STANDBY_INTERVAL_NS);
-    }
     samplerTimeNs = frameTimeNs;
     Probe probe = sampler.sampleProbe();
     frameArrivalNs = Math.max(frameArrivalNs, frameTimeNs + HOST_DELAY_NS + drawUplinkDelayNs());
@@ -196,12 +182,6 @@ final class VirtualGateway implements ClockSource {
     replyArrivalNs = Math.max(replyArrivalNs, timeNs + HOST_DELAY_NS + delayNs);
     replies.addLong(replyArrivalNs);
     replies.addLong(ingress.toMarketTimeNs(timeNs));
-  }
-
-  private void sendStandbyTimestamp(long timeNs) {
-    standbySendNs = timeNs;
-    standbyArrivalNs =
-        timeNs + HOST_DELAY_NS + drawDownlinkDelayNs(standbyPath, standbyIngress, timeNs);
   }
 
   private long drawUplinkDelayNs() {

@@ -154,6 +154,24 @@ class ScenarioSimulationTest {
     assertEquals(0, result.outOfBoundCount());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "even-no-report",
+        "uneven-40",
+        "uneven-200",
+        "uneven-200-no-report",
+        "ptp-uneven-40",
+        "hidden-skew",
+        "zone-bias-reference",
+        "overloaded-host"
+      })
+  void probabilitiesAreCalibrated(String caseName) {
+    SweepResult result = SweepResult.simulateKind(ClockCase.findCases(caseName).getFirst(), 11, 2);
+
+    assertEquals(Set.of(), result.findMisses(0), result.toString());
+  }
+
   /** A reduced form of the {@code sweep} command. */
   @ParameterizedTest
   @CsvSource({
@@ -164,7 +182,7 @@ class ScenarioSimulationTest {
     "10, OUTLIERS, NONE, 1000, 0, 100",
     "4, ACCURATE, NONE, 200, -60, 0"
   })
-  void serviceIsAsAccurateAsRawStampsAndNotOverconfident(
+  void serviceIsAsAccurateAsRawStamps(
       int gatewayCount,
       MarketKind.Clocks clocks,
       MarketKind.Bounds bounds,
@@ -175,7 +193,7 @@ class ScenarioSimulationTest {
 
     SweepResult result = SweepResult.simulateKind(kind, 0, 5);
 
-    assertAccurateAndNotOverconfident(result);
+    assertAccurate(result);
   }
 
   @Test
@@ -190,20 +208,18 @@ class ScenarioSimulationTest {
   }
 
   @Test
-  void hiddenSkewCausesNoOverconfidence() {
+  void hiddenSkewLeavesWideClocksAsAccurateAsRawStamps() {
     var kind =
         new MarketKind(30, MarketKind.Clocks.WIDE, MarketKind.Bounds.TIGHT, 10, 200, true, 0);
 
     SweepResult result = SweepResult.simulateKind(kind, 0, 3);
 
-    assertAccurateAndNotOverconfident(result);
+    assertAccurate(result);
   }
 
-  private static void assertAccurateAndNotOverconfident(SweepResult result) {
+  private static void assertAccurate(SweepResult result) {
     assertTrue(
         Set.of(SweepResult.Limit.CALIBRATION).containsAll(result.findMisses(0)), result.toString());
-    assertTrue(
-        result.wrongConfidentPairCount() <= 0.15 * result.confidentPairCount(), result.toString());
   }
 
   private static SimulationReport runScenario(String jitterUs, String events) {

@@ -1,0 +1,51 @@
+# One filter for each gateway's clock
+
+## Problem
+
+The shift, route, jump, common-shift and baseline detectors made discrete decisions on which corrections and penalties depended.
+Their tests demanded opposite flags for the same probes, and widened tails left a median calibration error of 0.12.
+
+## Options
+
+Race accuracy in percent from `sweep --case`, **on the tuning seed only**. The first two columns have two markets, and the others
+only the first of them, so differences under a point mean nothing. The detectors had no raw time. Later changes to the fit and
+the drift threshold were not measured.
+
+| Case | Detectors | Port of the prototype | One Lomax queue | Mixture, baseline from the envelope | **Slew measured only at the usual delay** |
+|---|---|---|---|---|---|
+| `even` | 83.9 | 84.4 | 84.9 | 84.9 | 84.9 |
+| `noisy-host` | 82.7 | 82.4 | 77.7 | 83.3 | 83.0 |
+| `overloaded-host`; raw stamps 59.3 | 59.5 | 59.0 | 55.9 | 59.4 | 59.3 |
+| `vms-low-bias` | 70.6 | 66.4 | 67.5 | 68.2 | 70.4 |
+| `vms-ptp-no-report`; raw stamps 82.6 | 82.2 | 78.6 | 81.2 | 82.9 | 82.8 |
+| `ingress-jump` | 83.8 | 71.4 | 81.6 | 79.3 | 83.0 |
+
+The port, with plain tails and the existing market fit, lowered the median calibration error of 39 cases from 0.123 to 0.078,
+raised `common-step` from 60.6 to 84.1, and kept `ptp-uneven-40` above raw stamps (83.2 against 82.6).
+
+## What failed
+
+- **Letting the hypotheses divide a change between clock and path.** Gradual queues passed for a new rate, and moved good clocks
+  by hundreds of microseconds. `Baseline` now divides it by the change of the round trip, so the filter only smooths.
+- **One Lomax distribution for queueing** is cheaper, but the best of eleven settings reached 80.6 on `noisy-host`.
+- **A stiffer model for raw time** gained nothing.
+- **The learned queueing absorbed changes of the floor,** which stayed wrong by milliseconds. The envelope now moves such a floor.
+- **Limiting asymmetry to the half round trip around the worker's centre alone** moved good clocks by 375 µs when a group's skew was wrong.
+
+## Regressions, and their causes
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A shorter, uneven route lost a correction of 24 µs | The baseline always restarted on the shortest path | With raw time, a baseline whose error the leader has measured is kept |
+| A good clock was 127 µs wrong on a path without a sharp floor | The two directions' queueing moved oppositely, and the slew's noise ignored that | The noise includes how far blocks miss both floors. Using the mean queueing instead slowed the tracking of wander; the envelope's gap was too small |
+| A clock stayed flagged 7 s after a slewed repair | The slew lowered the filter's delay, which restarted the baseline | A shorter path needs a block with a shorter round trip |
+| A clock that was 500 µs slow from its logon led by 13 µs | Only the slew's deviation was penalized | So is the baseline's, as far as the clock is unsynchronized |
+| After stalls and restarts, 114 of 1,944 good clocks kept a false shift and were over 60 µs wrong | The carried baseline is net of a market offset that had been wrong; and a worker's centre absorbed the baselines of such clocks | A logon infers no shift for a clock that appears right, and the fit removes a worker's shift that its centre cancels. 30 remain, within the uncertainty of the market offset |
+| A system simulation made no progress | Not the clocks: another random stream reached a leader that was slow for its predecessor's cause and then for another. The ended cause kept forbidding a transfer | Only current causes count |
+
+The false shifts were found once the tests' limit on a bound stopped using the estimator's own correction.
+
+## Result
+
+On three markets of each of 39 cases that were not used for tuning (`--seed 1001`), before those fixes, accuracy was between 0.8 points below
+the detectors' (`ingress-jump`) and 21.7 above (`common-step`). The overloaded host still gains nothing, because the fit reads its scattered round trips as asymmetry.
