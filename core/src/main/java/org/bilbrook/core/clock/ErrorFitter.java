@@ -48,7 +48,10 @@ final class ErrorFitter {
   private static final double WORKER_DEVIATION_NS = 1_500;
 
   /** The prior odds that a group shares an asymmetry against the reference group. */
-  private static final double SKEW_ODDS = 4;
+  private static final double MAX_SKEW_ODDS = 4;
+
+  /** A nearer group has fewer links of its own, so its odds are lower in proportion. */
+  private static final double MAX_SKEW_ODDS_DISTANCE_NS = 250_000;
 
   // For each class of hidden skew. A share of 0 would stay 0, and their sum must be below 1.
   private static final double INITIAL_HIDDEN_SKEW_SHARE = 0.2;
@@ -425,11 +428,10 @@ final class ErrorFitter {
         Numbers.square(computeMean(group, Gateway::getDelayNs, 0).valueNs - referenceDelayNs);
     double gain = skewVariance / (skewVariance + mean.variance);
     double squaredScore = Numbers.square(mean.valueNs) / mean.variance;
-    double oddsAgainst =
-        Math.exp(-gain * squaredScore / 2)
-            * Math.sqrt(1 + skewVariance / mean.variance)
-            / SKEW_ODDS;
-    double probability = 1 / (1 + oddsAgainst);
+    double priorOdds = MAX_SKEW_ODDS * Math.min(1, Math.sqrt(skewVariance) / MAX_SKEW_ODDS_DISTANCE_NS);
+    double evidenceAgainst =
+        Math.exp(-gain * squaredScore / 2) * Math.sqrt(1 + skewVariance / mean.variance);
+    double probability = priorOdds / (priorOdds + evidenceAgainst);
     double skewNs = gain * mean.valueNs;
     var skew =
         new Mean(
