@@ -28,6 +28,11 @@ final class Baseline {
   /** A lower rate between a host's clocks, beyond the usual one, can be its oscillator's. */
   private static final double MIN_LOCAL_DRIFT_RATE = 10e-6;
 
+  private static final double MAX_USUAL_RATE_SPAN_NS = 50e9;
+
+  /** A drift between the host's clocks that transits do not show becomes usual in about this. */
+  private static final double RATE_CORRECTION_TIME_NS = 3e9;
+
   /** A larger slew that the host's clocks confirm is a drift, however noisy the path is. */
   private static final double MAX_LOCAL_WANDER_NS = 50_000;
 
@@ -63,6 +68,7 @@ final class Baseline {
   private double weightSum;
   private double gain;
   private double inheritedDelayNs = Double.POSITIVE_INFINITY;
+  private double inheritedShiftNs;
 
   // The distance of the latest other route from the baseline's.
   private double routeOffsetNs;
@@ -78,7 +84,12 @@ final class Baseline {
   private double unobservedNs;
 
   private double usualLocalRate;
+  private double usualRateSpanNs;
   private double recentLocalRate;
+
+  /** How far the recent rate between the host's clocks is taken for a drift, from 0 to 1. */
+  private double driftShare;
+
   private double recentDelayNs;
   private double delayScatterNs;
   private int shorterBlockCount;
@@ -96,9 +107,13 @@ final class Baseline {
   private double blockOffsetNs;
   private double blockWeight;
 
-  /** Sets the delay of the previous session. For a time, any excess over it may be a queue. */
-  void inheritDelay(double previousDelayNs) {
-    inheritedDelayNs = previousDelayNs;
+  /**
+   * Continues from the previous session. For a time, any excess over its delay may be a queue, and
+   * a clock that has moved can still be drifting.
+   */
+  void inheritError(KnownError previous) {
+    inheritedDelayNs = previous.halfRoundTripNs();
+    inheritedShiftNs = previous.shiftNs();
   }
 
   /** Records the leader's estimate of the clock's error at this baseline. */
@@ -122,14 +137,17 @@ final class Baseline {
       return;
     }
     double rate = localChangeNs / elapsedNs;
-    recentLocalRate += Math.max(RECENT_GAIN, 1.0 / blockCount) * (rate - recentLocalRate);
-    double driftShare =
+    // The first block can be very short, and its rate only jitter.
+    usualRateSpanNs = Math.min(usualRateSpanNs + elapsedNs, MAX_USUAL_RATE_SPAN_NS);
+    double usualGain = Math.min(1, elapsedNs / usualRateSpanNs);
+    recentLocalRate += Math.max(RECENT_GAIN, usualGain) * (rate - recentLocalRate);
+    driftShare =
         blockCount * RECENT_GAIN <= 1
             ? 0
             : 1
                 - Numbers.computeInlierWeight(
                     recentLocalRate - usualLocalRate, 2 * MIN_LOCAL_DRIFT_RATE);
-    usualLocalRate += (1 - driftShare) * (rate - usualLocalRate) / Math.min(blockCount, 1024);
+    usualLocalRate += (1 - driftShare) * usualGain * (rate - usualLocalRate);
     double changeNs = driftShare * (rate - usualLocalRate) * elapsedNs;
     slewNs += changeNs;
     localSlewNs += changeNs;
@@ -165,9 +183,11 @@ final class Baseline {
       inheritedDelayNs = Double.POSITIVE_INFINITY;
     }
     selectRoute(filter, symmetricOffsetNs, isBaseSteady);
+    double predictedNs = slewNs;
     slewNs = measureSlewNs(filter, symmetricOffsetNs, slewNs);
     blockOffsetNs = symmetricOffsetNs;
     blockWeight = computeBlockWeight(filter);
+    usualLocalRate += driftShare * blockWeight * (predictedNs - slewNs) / RATE_CORRECTION_TIME_NS;
     unobservedNs *= 1 - blockWeight;
     double variance =
         Math.max(
@@ -316,7 +336,8 @@ final class Baseline {
 
   private double computeWanderProbability(double distanceNs, double wanderVariance) {
     return Numbers.computeInlierWeight(
-            distanceNs, DRIFT_SCORE * Math.sqrt(wanderVariance + slewNoiseVariance))
+            Math.abs(distanceNs) + Math.abs(inheritedShiftNs),
+            DRIFT_SCORE * Math.sqrt(wanderVariance + slewNoiseVariance))
         * Numbers.computeInlierWeight(
             Numbers.clampToward(localSlewNs, distanceNs), MAX_LOCAL_WANDER_NS);
   }

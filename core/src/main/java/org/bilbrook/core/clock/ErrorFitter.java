@@ -428,7 +428,8 @@ final class ErrorFitter {
         Numbers.square(computeMean(group, Gateway::getDelayNs, 0).valueNs - referenceDelayNs);
     double gain = skewVariance / (skewVariance + mean.variance);
     double squaredScore = Numbers.square(mean.valueNs) / mean.variance;
-    double priorOdds = MAX_SKEW_ODDS * Math.min(1, Math.sqrt(skewVariance) / MAX_SKEW_ODDS_DISTANCE_NS);
+    double priorOdds =
+        MAX_SKEW_ODDS * Math.min(1, Math.sqrt(skewVariance) / MAX_SKEW_ODDS_DISTANCE_NS);
     double evidenceAgainst =
         Math.exp(-gain * squaredScore / 2) * Math.sqrt(1 + skewVariance / mean.variance);
     double probability = priorOdds / (priorOdds + evidenceAgainst);

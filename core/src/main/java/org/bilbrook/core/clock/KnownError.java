@@ -14,6 +14,9 @@ public record KnownError(double shiftNs, double baselineNs, double halfRoundTrip
   /** How far the asymmetries of two connections with equal round trips can plausibly differ. */
   private static final double MAX_FLOW_DIFFERENCE_NS = 50_000;
 
+  /** A synchronized clock rarely wanders further from its baseline. */
+  private static final double MAX_WANDER_NS = 12_000;
+
   /**
    * Returns the shift at a new baseline. The clock may have been set in between, and the asymmetry
    * is taken to have changed by no more than the half round trip.
@@ -39,7 +42,7 @@ public record KnownError(double shiftNs, double baselineNs, double halfRoundTrip
       return 0;
     }
     // A clock that has moved can still be drifting, so a small change is not taken for the path's.
-    boolean hasMoved = Math.abs(shiftNs) > ErrorModel.TYPICAL_ERROR_NS;
+    boolean hasMoved = Math.abs(shiftNs) > MAX_WANDER_NS;
     if (Math.abs(changeNs) <= toleranceNs + (hasMoved ? 0 : MAX_FLOW_DIFFERENCE_NS)) {
       return shiftNs;
     }

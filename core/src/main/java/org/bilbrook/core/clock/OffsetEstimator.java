@@ -95,7 +95,7 @@ final class OffsetEstimator {
   void inheritError(double previousErrorNs, KnownError knownError) {
     inherited = knownError;
     if (knownError.halfRoundTripNs() > 0) {
-      baseline.inheritDelay(knownError.halfRoundTripNs());
+      baseline.inheritError(knownError);
     }
     double maxWindowNs = (double) worker.settings.maxWindowNs();
     if (Math.abs(knownError.shiftNs()) < maxWindowNs && Math.abs(previousErrorNs) < maxWindowNs) {

@@ -25,6 +25,21 @@ class KnownClockIssuesTest {
     }
   }
 
+  /** The first blocks take the drift for the usual rate between the host's clocks. */
+  @Test
+  void driftThatEndedAfterLogonDoesNotResumeBehindQueue() {
+    gateway.hasRawTime = true;
+    gateway.isMonotonicDisciplined = true;
+    gateway.offsetUs = createRamp(0, -200, 0, 2);
+    gateway.uplinkUs = timeS -> timeS < 20 ? 245 : 1_245;
+    gateway.downlinkUs = gateway.uplinkUs;
+    market.runFor(20);
+    gateway.clearStatistics();
+    market.runFor(5);
+
+    assertTrue(gateway.maxResidualUs < 45, "residual " + gateway.maxResidualUs);
+  }
+
   @Test
   void quietDriftStaysWithinDeclaredBounds() {
     runWarmUp();
