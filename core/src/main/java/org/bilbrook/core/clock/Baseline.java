@@ -28,12 +28,18 @@ final class Baseline {
   /** A lower rate between a host's clocks, beyond the usual one, can be its oscillator's. */
   private static final double MIN_LOCAL_DRIFT_RATE = 10e-6;
 
+  /** Jitter and wander at the two ends of the span, which limit the usual rate's precision. */
+  private static final double MAX_LOCAL_OFFSET_ERROR_NS = 40_000;
+
+  private static final double MIN_USUAL_RATE_SPAN_NS = 0.4e9;
   private static final double MAX_USUAL_RATE_SPAN_NS = 50e9;
 
   /** A drift between the host's clocks that transits do not show becomes usual in about this. */
   private static final double RATE_CORRECTION_TIME_NS = 3e9;
 
-  /** A larger slew that the host's clocks confirm is a drift, however noisy the path is. */
+  /**
+   * A larger slew, most of which the host's clocks confirm, is a drift, however noisy the path is.
+   */
   private static final double MAX_LOCAL_WANDER_NS = 50_000;
 
   /** No daemon adjusts a raw clock, so a larger sudden change against it is the path's. */
@@ -132,21 +138,23 @@ final class Baseline {
   }
 
   /** Advances the slew by {@code localChangeNs}, the stamping clock's against the base clock. */
-  void predictSlew(double localChangeNs, double elapsedNs, long blockCount) {
+  void predictSlew(double localChangeNs, double elapsedNs) {
     if (!(elapsedNs > 0)) {
       return;
     }
     double rate = localChangeNs / elapsedNs;
     // The first block can be very short, and its rate only jitter.
-    usualRateSpanNs = Math.min(usualRateSpanNs + elapsedNs, MAX_USUAL_RATE_SPAN_NS);
+    double usualSpanNs = usualRateSpanNs;
+    usualRateSpanNs = Math.min(usualSpanNs + elapsedNs, MAX_USUAL_RATE_SPAN_NS);
     double usualGain = Math.min(1, elapsedNs / usualRateSpanNs);
     recentLocalRate += Math.max(RECENT_GAIN, usualGain) * (rate - recentLocalRate);
     driftShare =
-        blockCount * RECENT_GAIN <= 1
+        usualSpanNs < MIN_USUAL_RATE_SPAN_NS
             ? 0
             : 1
                 - Numbers.computeInlierWeight(
-                    recentLocalRate - usualLocalRate, 2 * MIN_LOCAL_DRIFT_RATE);
+                    recentLocalRate - usualLocalRate,
+                    2 * MIN_LOCAL_DRIFT_RATE + MAX_LOCAL_OFFSET_ERROR_NS / usualSpanNs);
     usualLocalRate += (1 - driftShare) * usualGain * (rate - usualLocalRate);
     double changeNs = driftShare * (rate - usualLocalRate) * elapsedNs;
     slewNs += changeNs;
@@ -187,7 +195,15 @@ final class Baseline {
     slewNs = measureSlewNs(filter, symmetricOffsetNs, slewNs);
     blockOffsetNs = symmetricOffsetNs;
     blockWeight = computeBlockWeight(filter);
-    usualLocalRate += driftShare * blockWeight * (predictedNs - slewNs) / RATE_CORRECTION_TIME_NS;
+    double precision = Numbers.computeInlierWeight(Math.sqrt(slewNoiseVariance), MAX_RAW_CHANGE_NS);
+    usualLocalRate +=
+        driftShare
+            * blockWeight
+            * precision
+            * Numbers.clampMagnitude(predictedNs - slewNs, MAX_RAW_CHANGE_NS)
+            / RATE_CORRECTION_TIME_NS;
+    localSlewNs +=
+        LONG_RUN_GAIN * blockWeight * (Numbers.clampToward(localSlewNs, slewNs) - localSlewNs);
     unobservedNs *= 1 - blockWeight;
     double variance =
         Math.max(
@@ -339,6 +355,7 @@ final class Baseline {
             Math.abs(distanceNs) + Math.abs(inheritedShiftNs),
             DRIFT_SCORE * Math.sqrt(wanderVariance + slewNoiseVariance))
         * Numbers.computeInlierWeight(
-            Numbers.clampToward(localSlewNs, distanceNs), MAX_LOCAL_WANDER_NS);
+            Numbers.clampToward(localSlewNs, distanceNs),
+            Math.max(MAX_LOCAL_WANDER_NS, Math.abs(distanceNs) / 2));
   }
 }

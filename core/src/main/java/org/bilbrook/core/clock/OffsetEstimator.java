@@ -145,8 +145,7 @@ final class OffsetEstimator {
           Numbers.square(RATE_DEVIATION + jitter.getExtentNs() / timeNs));
     }
     if (hasNewBlock) {
-      baseline.predictSlew(
-          localOffsetNs - stepSumNs - blockLocalOffsetNs, timeNs - blockTimeNs, blockCount);
+      baseline.predictSlew(localOffsetNs - stepSumNs - blockLocalOffsetNs, timeNs - blockTimeNs);
       blockLocalOffsetNs = localOffsetNs - stepSumNs;
       blockTimeNs = timeNs;
     }

@@ -68,4 +68,25 @@ class CongestionTest {
   private static double computeDrainingDelayUs(double timeS) {
     return Math.max(60, 1e6 * (0.046 - timeS));
   }
+
+  /** As on a saturated host: the first block is short, and later ones rarely reach the floor. */
+  @Test
+  void goodClockWithRawTimeStaysWithinReportBehindLastingQueues() {
+    for (long seed = 0; seed < 100; seed++) {
+      SimulatedGateway gateway = createGateway(seed);
+      gateway.hasRawTime = true;
+      gateway.jitterUs = timeS -> 6;
+      gateway.reportedBoundUs = timeS -> 60;
+      gateway.frameIntervalUs = 500;
+      gateway.runUntil(0.002);
+      gateway.worker.startBlock(SimulatedGateway.toNs(0.002), 0);
+      gateway.frameIntervalUs = 15_000;
+      gateway.uplinkQueueingUs = timeS -> timeS < 1 ? 40 : 6_000;
+      gateway.downlinkQueueingUs = gateway.uplinkQueueingUs;
+      gateway.runUntil(30);
+
+      assertTrue(Double.isNaN(gateway.firstFlagTimeS), "seed " + seed);
+      assertTrue(gateway.maxResidualUs < 60, "seed " + seed + ": " + gateway.maxResidualUs);
+    }
+  }
 }
