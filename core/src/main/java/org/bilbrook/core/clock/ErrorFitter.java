@@ -94,6 +94,18 @@ final class ErrorFitter {
       return summary.path().baselineNs() - bias.valueNs();
     }
 
+    /**
+     * Returns whether the gateway's own round trip excludes {@code errorNs} but allows 0. Queues of
+     * its peers have then misplaced the centre.
+     */
+    boolean isErrorExcluded(double errorNs, MarketOffset marketOffset, long commonShiftNs) {
+      PathEvidence path = summary.path();
+      double offsetNs =
+          path.baselineNs() + path.commonOffsetNs() - marketOffset.offsetNs() + commonShiftNs;
+      double radiusNs = getDelayNs() + path.marketBoundNs() + marketOffset.getBoundMarginNs();
+      return Math.abs(offsetNs) <= radiusNs && Math.abs(offsetNs - errorNs) > radiusNs;
+    }
+
     /** Computes the posterior, if the centre and the skew together have {@code sharedVariance}. */
     void computePosterior(double sharedVariance, double[] shares, double[] skewShares) {
       model.computePosterior(
@@ -165,7 +177,7 @@ final class ErrorFitter {
   static Map<Integer, MarketFit.Estimate> estimateErrors(
       Collection<ClockSummary> summaries,
       Set<Integer> referenceIds,
-      long marketOffsetNs,
+      MarketOffset marketOffset,
       long commonShiftNs) {
     List<PathGroup> groups =
         PathGroup.findGroups(
@@ -179,11 +191,20 @@ final class ErrorFitter {
     // A fit that presumes good clocks would take a small market's wide clocks for hidden skews.
     var conservative = new ErrorFitter(groups, referenceIds, GOOD_CLOCKS);
     conservative.fitGateways(skewShares, false);
-    conservative.workers.forEach(each -> findFalseShift(each, marketOffsetNs, commonShiftNs));
+    conservative.workers.forEach(
+        each -> findFalseShift(each, marketOffset.offsetNs(), commonShiftNs));
     double[] errorsNs =
         conservative.gateways.stream()
             .mapToDouble(each -> each.model.findQuantileNs(0.5) + each.bias.valueNs())
             .toArray();
+    for (int index = 0; index < errorsNs.length; index++) {
+      if (conservative
+          .gateways
+          .get(index)
+          .isErrorExcluded(errorsNs[index], marketOffset, commonShiftNs)) {
+        errorsNs[index] = 0;
+      }
+    }
     double[] variances = typical.computeResidualVariances(errorsNs, classShares, skewShares);
     Map<Integer, MarketFit.Estimate> estimates = new HashMap<>();
     for (int index = 0; index < errorsNs.length; index++) {

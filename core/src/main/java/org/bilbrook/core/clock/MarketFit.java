@@ -68,7 +68,7 @@ public final class MarketFit {
         utcOffsetNs,
         commonShiftNs,
         true,
-        ErrorFitter.estimateErrors(summaries, referenceIds, offset.offsetNs(), commonShiftNs));
+        ErrorFitter.estimateErrors(summaries, referenceIds, offset, commonShiftNs));
   }
 
   /** Fits a market without reference gateways. */
