@@ -44,7 +44,7 @@ One that reduces its shift from 1,000 to 200 or 300 µs loses its flag until it 
 **A loosened test, restored.** With 1 ns instead of 0, a client whose clock had not advanced sent a duty cycle later. At the fixture's tick of 100 µs, six orders then ended the flag in only 2 of the test's 4 cases.
 The test was first given a tick of 10 µs, which an independent model tester judged less strict. The Java client now makes such a frame due at its order's own time, and the test has its original timing and seed.
 
-**Open.** A clock summary has no overlaps, so a new session takes half of the excess as the lower bound. That is wrong if the excess is overestimated more than twofold.
-Accepting only fresh orders there would keep a repaired client with over 50 µs between stamp and frame flagged for 120 orders. Storing the overlap changes the log's format, and was not tried.
+**After a logon.** A new session took half of the excess as the lower bound, which was wrong if the excess was overestimated more than twofold.
+Version 2 of the stored clock history has the lower bound; a record of version 1 still gives half of the excess.
 
-**Tests.** `BackdatingRecoveryTest`, in which `continuedBackdatingKeepsFlagAfterLogonWithOverestimatedExcess` is expected to fail.
+**Tests.** `BackdatingRecoveryTest` and `QuietBackdatingTest.backdaterWithOverestimatedExcessKeepsFlagAfterLogon`.

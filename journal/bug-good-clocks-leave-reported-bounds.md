@@ -55,4 +55,4 @@ Letting a queued gateway follow its peers' proven shift changed no result. Freez
 delays are 310 µs up and 412 µs down for 2.6 s, and then 561 and 254 µs. A path with the first delays, a new queue of 93 µs on its uplink and a clock that falls behind by 158 µs gives the same probes.
 That [must be followed](bug-drift-after-longer-path.md).
 
-**Tests.** `GoodClockPropertyTest`, of which `queueThatChangesDirectionMovesNoGoodClock` is an expected failure, `GoodClockTest` and `KnownClockIssuesTest.errorOfMarketTimeDoesNotMoveGoodClockBeyondItsReport`.
+**Tests.** `GoodClockPropertyTest` (whose queues that change direction pass since [the filter](clock-filter.md)), `GoodClockTest` and `KnownClockIssuesTest.errorOfMarketTimeDoesNotMoveGoodClockBeyondItsReport`.

@@ -23,3 +23,22 @@ Racing orders are close in true time, so the same gap between two published time
 publishes one probability for both.
 
 **Test.** `KnownClockIssuesTest.publishedDistributionCoversErrorOnUnevenPath`, an expected failure.
+
+## With the filter
+
+[The filter](clock-filter.md) publishes no wide tails. Mean calibration error of four markets with `sweep --case --seed 1`; each column adds to the previous one:
+
+| Case | Filter | Shared errors relative to the largest group | A report less 7 µs, narrower noise, more accurate clocks in the prior | A class of clocks as wrong as their tight reports |
+|---|---|---|---|---|
+| `even` | 0.056 | 0.044 | 0.045 | 0.046 |
+| `ptp-uneven-40` | 0.117 | 0.118 | 0.047 | 0.056 |
+| `uneven-200` | 0.081 | 0.081 | 0.088 | 0.050 |
+| `overloaded-host` | 0.107 | 0.108 | 0.129 | 0.067 |
+| `zone-bias-reference` | 0.132 | 0.103 | 0.102 | 0.046 |
+| `zone-bias-no-report` | 0.167 | 0.167 | 0.167 | 0.167 |
+| `vms-ptp-no-report` | 0.210 | 0.210 | 0.180 | 0.178 |
+
+The last column also applies the 7 µs to references. These priors were fitted to simulated reports, which are 1.3 times a clock's worst error.
+
+**Still open.** A biased zone without reports has the probes of a skewed one, and the model cannot publish an error that a group shares.
+Clocks within 4 µs behind asymmetries of 19 µs look almost like clocks within 10 µs, so their distributions are too wide.

@@ -27,4 +27,4 @@ the same status and correction as before the fix.
 - The proof is lost after 1 s without a reported bound, or when the downlink becomes longer, which counts as a repair. No fix was tried.
 - A fast clock, which gains no lead, has no retained proof.
 
-**Tests.** `SlowBaselineTest`. The first four open items have expected failures.
+**Tests.** `SlowBaselineTest`. [The filter](clock-filter.md) replaced `SlowBaseline`. `flagSurvivesLogonUnderSharedJitter` and `repairThatUplinkDelayCancelsEndsFlag` remain expected failures; the other tests pass.

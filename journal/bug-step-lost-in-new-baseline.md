@@ -161,8 +161,6 @@ That cleared 46 of 48 simulated repairs. An independent model tester found that 
 
 | Case | Expected failure in `StepInNewBaselineTest` |
 |---|---|
-| Under queues of 8 ms, a step can lose its flag or part of its correction | `queuesThatResembleReversalOfStepEndNoFlag` |
-| A step in a session's first eight probes counts as an error at the logon, and is not flagged | `stepInFirstEightProbesIsFlaggedAndCorrected` |
 | A jump of the monotonic clock in a session's first 0.1 s is taken for a step; on a loaded host, so was one at 0.3 s | `monotonicJumpInFirstTwoBlocksLeavesNoCorrection` |
 | Under queueing, a slew that follows a step in a new baseline is not corrected: in 3 of 20 markets at a mean of 0.6 ms, in 16 of 20 at 1 ms, and from 0.3 ms on a loaded host | `reversedStepUnderHeavyQueueingLeavesNoCorrection` |
 | The repair of an error at the logon | `repairWithTrueReportsIsNotFlagged`, `slewedOrLateReportedRepairIsNotFlagged` |
@@ -173,8 +171,8 @@ A model found three more in the sweep of 9,000 markets. They occur with and with
 |---|---|
 | The peers' repair against the direction of a step in a new baseline is added to it. The clock is flagged, and miscorrected by the repair | `oppositeRepairOfPeersDoesNotEnlargeStep` |
 | After a distant clock's baseline has settled, the peers' repair counts as its own shift. An exact clock stays healthy, and is miscorrected by the repair | `repairOfPeersAfterSettledBaselineLeavesNoCorrection` |
-| When a worker's firms step in adjacent blocks, their steps can be released and deferred again in turn, so their corrections alternate by the step in every block. In one market that lasted to the end of a run of 90 s | `staggeredStepOfPeersDoesNotOscillateCorrections` |
 
+[The filter](clock-filter.md) fixed the third, corrections that alternated after staggered steps, and steps under long queues or in the first eight probes.
 The 48 markets with one to three reversed steps were not traced, nor rerun after the last fix. Most have several steps or jumps within seconds.
 
 **Tests.** `StepInNewBaselineTest`. `reversedStepOnWorkerWithTwoFirmsKeepsBoundsWithinWindow` shows the NaN offset, and `stepAfterNarrowedReportIsNotTakenForRepair` the step that was taken for a repair.

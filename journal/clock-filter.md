@@ -45,6 +45,27 @@ raised `common-step` from 60.6 to 84.1, and kept `ptp-uneven-40` above raw stamp
 
 The false shifts were found once the tests' limit on a bound stopped using the estimator's own correction.
 
+## False flags on real hosts
+
+The filter passed its simulations, and then flagged 17 to 111 good clocks in each run at 2 million orders a second. Probes that were recorded from
+overloaded processes and replayed showed these causes:
+
+| Cause | Fix |
+|---|---|
+| A session's first block can last a millisecond, and its jitter entered the usual rate between the host's clocks at full weight. The true rate then counted as a drift for good, which moved the clock while queues hid its offset | Blocks are weighted by their duration, the threshold includes the usual rate's precision, and precise transits correct that rate |
+| The first version of that correction also used noisy transits, and moved a good clock by 4.8 ms | It is scaled by their precision |
+| A small slew between the host's clocks confirmed a measured one of any size | It must explain half of it |
+| Peers' queues misplaced a worker's centre, and the fit gave a good clock an error of 4.8 ms | An error that the gateway's own round trip excludes is not corrected |
+
+In a replay of a collapsed `peak-baskets.toml` that these fixes were not tuned on, 51 of 600 clocks were flagged before them and none after.
+Six corrections still exceeded their reports by over 20 µs, in 0.02% of the probes: after pauses of seconds, or at a first block behind a queue of 10 ms or more.
+
+## Smaller changes
+
+- A clock that has moved by 12 µs is followed at once in its next session. Win ratios of `drift-logons` went from 0.40 to 2.24 to 0.73 to 1.45 in four tuning markets. Ignoring the stamping clock's rate in such a session gained nothing.
+- A nearby group's prior odds of a skew fell from 4 to about 0.5, which raised `even` by 0.2 points. Odds of 0.3 for every group raised the calibration error of `zone-skew` from 0.056 to 0.087.
+- A probe costs 270, 330 and 510 ns at frame intervals of 1, 4 and 16 ms, against 267, 335 and 536 ns in 0.3.0 (medians of three alternating runs, before the fixes of the false flags).
+
 ## Result
 
 On three markets of each of 39 cases that were not used for tuning (`--seed 1001`), before those fixes, accuracy was between 0.8 points below
