@@ -135,7 +135,7 @@ class OperationsTest {
   }
 
   @Test
-  void statusNamesDifferentFileAndUnreachableReplica() throws Exception {
+  void nodeFindsReplicaDespiteWrongFileAndStatusNamesDifference() throws Exception {
     startCluster(1);
     Path file = cluster.getConfig().getFile();
     String text = Files.readString(file);
@@ -150,10 +150,9 @@ class OperationsTest {
       cluster.awaitReady(LocalCluster.START_TIMEOUT);
       Files.writeString(file, text);
 
-      CommandResult result = runCommand("status", configOption);
+      CommandResult result = runCommand("status", configOption, "--wait=90s");
 
-      assertEquals(1, result.exitStatus(), result.output());
-      assertTrue(result.output().contains("it reaches " + follower), result.output());
+      assertEquals(0, result.exitStatus(), result.output());
       String difference =
           "(?s).*node %s is .*:%d .* in this file, but .*:%d .* on ingress-1\n"
               .formatted(follower, basePort, unusedPort);
