@@ -55,6 +55,7 @@ overloaded processes and replayed showed these causes:
 | A session's first block can last a millisecond, and its jitter entered the usual rate between the host's clocks at full weight. The true rate then counted as a drift for good, which moved the clock while queues hid its offset | Blocks are weighted by their duration, the threshold includes the usual rate's precision, and precise transits correct that rate |
 | The first version of that correction also used noisy transits, and moved a good clock by 4.8 ms | It is scaled by their precision |
 | A small slew between the host's clocks confirmed a measured one of any size | It must explain half of it |
+| Heavy jitter, or a pause of 30 s, passed for a slew between the host's clocks, and the jitter also for a new route | Both thresholds include the jitter's effect, and a block predicts at most 0.4 s |
 | Peers' queues misplaced a worker's centre, and the fit gave a good clock an error of 4.8 ms | An error that the gateway's own round trip excludes is not corrected |
 
 In a replay of a collapsed `peak-baskets.toml` that these fixes were not tuned on, 51 of 600 clocks were flagged before them and none after.
@@ -69,4 +70,5 @@ Six corrections still exceeded their reports by over 20 µs, in 0.02% of the pro
 ## Result
 
 On three markets of each of 39 cases that were not used for tuning (`--seed 1001`), before those fixes, accuracy was between 0.8 points below
-the detectors' (`ingress-jump`) and 21.7 above (`common-step`). The overloaded host still gains nothing, because the fit reads its scattered round trips as asymmetry.
+the detectors' (`ingress-jump`) and 21.7 above (`common-step`). With the fixes, on three new markets of each case (`--seed 2001`), it was over a point below the detectors' in `ingress-jump` (1.7) and `ingress-jump-no-report` (1.1).
+The overloaded host still gains nothing, because the fit reads its scattered round trips as asymmetry.

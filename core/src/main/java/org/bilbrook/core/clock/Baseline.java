@@ -91,6 +91,7 @@ final class Baseline {
 
   private double usualLocalRate;
   private double usualRateSpanNs;
+  private double localDeviationNs;
   private double recentLocalRate;
 
   /** How far the recent rate between the host's clocks is taken for a drift, from 0 to 1. */
@@ -137,8 +138,13 @@ final class Baseline {
     return gain > LONG_RUN_GAIN;
   }
 
-  /** Advances the slew by {@code localChangeNs}, the stamping clock's against the base clock. */
-  void predictSlew(double localChangeNs, double elapsedNs) {
+  /**
+   * Advances the slew by {@code localChangeNs}, the stamping clock's against the base clock.
+   *
+   * @param newLocalDeviationNs the deviation that jitter leaves in the difference of those clocks
+   */
+  void predictSlew(double localChangeNs, double newLocalDeviationNs, double elapsedNs) {
+    localDeviationNs = newLocalDeviationNs;
     if (!(elapsedNs > 0)) {
       return;
     }
@@ -154,9 +160,13 @@ final class Baseline {
             : 1
                 - Numbers.computeInlierWeight(
                     recentLocalRate - usualLocalRate,
-                    2 * MIN_LOCAL_DRIFT_RATE + MAX_LOCAL_OFFSET_ERROR_NS / usualSpanNs);
+                    2 * MIN_LOCAL_DRIFT_RATE
+                        + MAX_LOCAL_OFFSET_ERROR_NS / usualSpanNs
+                        + 2 * localDeviationNs / MIN_USUAL_RATE_SPAN_NS);
     usualLocalRate += (1 - driftShare) * usualGain * (rate - usualLocalRate);
-    double changeNs = driftShare * (rate - usualLocalRate) * elapsedNs;
+    // Over a pause, a small error of the usual rate would add up to a large slew.
+    double changeNs =
+        driftShare * (rate - usualLocalRate) * Math.min(elapsedNs, MIN_USUAL_RATE_SPAN_NS);
     slewNs += changeNs;
     localSlewNs += changeNs;
     unobservedNs += MIN_LOCAL_DRIFT_RATE * elapsedNs;
@@ -278,7 +288,8 @@ final class Baseline {
     double changeNs = Math.abs(measureSlewNs(filter, symmetricOffsetNs, slewNs) - slewNs);
     double pathNs = symmetricOffsetNs - offsetNs - slewNs;
     double excessNs = filter.getDelayNs() - delayNs;
-    double toleranceNs = MAX_RAW_CHANGE_NS + unobservedNs + DRIFT_SCORE * getNoiseNs();
+    double toleranceNs =
+        MAX_RAW_CHANGE_NS + unobservedNs + DRIFT_SCORE * Math.hypot(getNoiseNs(), localDeviationNs);
     if (Math.abs(pathNs) + Math.abs(excessNs) < toleranceNs
         || (Math.abs(excessNs) < toleranceNs
             && Math.abs(routeDelayNs) > 2 * toleranceNs

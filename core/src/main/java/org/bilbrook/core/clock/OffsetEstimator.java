@@ -145,7 +145,10 @@ final class OffsetEstimator {
           Numbers.square(RATE_DEVIATION + jitter.getExtentNs() / timeNs));
     }
     if (hasNewBlock) {
-      baseline.predictSlew(localOffsetNs - stepSumNs - blockLocalOffsetNs, timeNs - blockTimeNs);
+      baseline.predictSlew(
+          localOffsetNs - stepSumNs - blockLocalOffsetNs,
+          Math.sqrt(readings.getOffsetVariance()),
+          timeNs - blockTimeNs);
       blockLocalOffsetNs = localOffsetNs - stepSumNs;
       blockTimeNs = timeNs;
     }
