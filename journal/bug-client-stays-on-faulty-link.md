@@ -6,7 +6,8 @@
 |---|---|---|
 | An ingress's replies are throttled below their rate: 3 to 10 kB/s, and 5 in the test; at 2.5 kB/s the gateways leave | Its gateways had no current outcome after 10 s | `gatewaysLeaveIngressWithThrottledReplies` |
 | An ingress receives nothing from its gateways, but they hear it | They stall for about 5 s; in four runs with further faults, one had not recovered after 10 s | `gatewaysLeaveIngressThatReceivesNoFrames` |
-| A relay's link to its participants is throttled or delayed | Their deliveries were still late after 10 s | `participantLeavesRelayWithDelayedLink` |
+
+The same fault of a relay is [fixed](endpoint-selector.md): `participantLeavesRelayWithDelayedLink`.
 
 **Cause,** inferred from the code. A client leaves a node only if it is silent or tells it to move. The leader judges an ingress by its link to the leader, and blames a relay
 for a backlog only if several firms have it. Only the client can compare its links to two nodes, so the fix is to keep two connections and compare the progress that each reports,

@@ -1,4 +1,4 @@
-# A backup relay without a leader displaces a slow healthy relay (open)
+# A backup relay without a leader displaces a slow healthy relay
 
 Found by an independent model tester of the clients. It is a regression of [an earlier fix](bug-short-timeout-skips-backup.md) in Python. That fix stays,
 because a silent preferred relay is likelier.
@@ -10,4 +10,6 @@ So does `tail --timeout 4s`, which also failed there before, on its idle timeout
 
 **Attempts.** None. The first heartbeat cannot decide, since a relay sets `noLeader` only after 1 s. A complete fix keeps both sessions until one supplies the feed.
 
-**Test.** `test_keeps_slow_attempt_if_backup_has_no_leader` in `python/tests/test_feed_timeout.py` is expected to fail.
+**Fixed** by [the endpoint selector](endpoint-selector.md). No logon cancels the attempt at the preferred relay. Once that answers, the backup is behind it.
+
+**Test.** `test_keeps_slow_attempt_if_backup_has_no_leader`.

@@ -1,4 +1,4 @@
-# A feed falls behind on a slow relay, although another slow one keeps up (open in Java)
+# A feed falls behind on a slow relay, although another slow one keeps up
 
 Found by an independent model tester of the feed. In Python it was a regression of [an earlier fix](bug-python-moves-to-degraded-relay.md).
 
@@ -14,5 +14,6 @@ position. `Locate` alone is not enough, since a relay that trails the leader by 
 
 **Attempts in Java.** None. `RelayMove` undoes a move by the growth of the lag while replaying, so the same rule needs more testing there.
 
-**Tests.** `test_moves_to_degraded_relay_that_has_later_batch` and `test_moves_to_trailing_relay_at_its_first_batch` in `python/tests/test_relay_changes.py`.
-`CutOffRelayTest.leavesSlowRelayThatFallsBehind` is expected to fail.
+**Fixed** by [the endpoint selector](endpoint-selector.md). The relay in use misses the position that the standby reported, and so is behind, whether or not both are draining.
+
+**Test.** `CutOffRelayTest.leavesSlowRelayThatFallsBehind`.

@@ -12,9 +12,11 @@ so `tail` timed out. Python needed 6.3 s.
 **Regressions,** found by that tester and a third. A backup with three full workers cost three attempts on a silent relay, or 20 s. The other workers of a full one now follow at once, each one time.
 With eight full workers, the retries of the feed's own silent relay between them then took over 22 s, so a backup's workers now count as one attempt.
 
-**Open.** Python still tries every worker of a former host, which took 22 s. Ranking untried hosts first was undone: behind a proxy, it preferred unreachable
+**Left open at first.** Python still tried every worker of a former host, which took 22 s. Ranking untried hosts first was undone: behind a proxy, it preferred unreachable
 advertised hosts, and one reset then cost 11 s instead of 0.3 s.
 
 **Cost.** A backup with one hung worker has its next worker tried only after the other nodes.
 
-**Tests.** `RelayListTest` and `RelayLimitsTest`. `test_endpoint_rotation.py` is expected to fail.
+**Fixed** by [the endpoint selector](endpoint-selector.md). Hosts are dialed concurrently, each at one worker, so a silent one delays the next by 250 ms.
+
+**Test.** The vector "every node and address precedes a second worker", and `RelayLimitsTest`.

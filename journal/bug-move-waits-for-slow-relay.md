@@ -1,4 +1,4 @@
-# A move waits for a slow relay, although a healthy one is reachable (open)
+# A move waits for a slow relay, although a healthy one is reachable
 
 Found by an independent model tester of the feed. It is a regression of [an earlier fix](bug-feed-stays-on-cut-off-relay.md), which stays because that outage had no limit.
 
@@ -11,4 +11,6 @@ sends heartbeats, so only that relay's rejection after 3 s ends it.
 **Attempts.** None. A shorter timeout would abandon a trailing relay that is the only reachable one, and the attempt at an unreachable relay then costs
 a connect timeout. A fix needs concurrent candidates.
 
-**Tests.** `CutOffRelayTest.movesToHealthyRelayWhileSlowOneLacksBatch` and `test_moves_to_healthy_relay_while_slow_one_lacks_batch` are expected to fail.
+**Fixed** by [the endpoint selector](endpoint-selector.md). A position counts only batches with their ciphertext. A standby that is behind is replaced before it is needed, and attempts are concurrent.
+
+**Test.** `CutOffRelayTest.movesToHealthyRelayWhileSlowOneLacksBatch` and `test_moves_to_healthy_relay_while_slow_one_lacks_batch`.

@@ -1,4 +1,4 @@
-# A relay's failure and return disturb 1,000 participants (partly open)
+# A relay's failure and return disturb 1,000 participants
 
 ## Symptom
 
@@ -28,16 +28,18 @@ Three runs each on an otherwise idle virtual machine with 32 cores:
 | With the first two | 2.2 to 2.5 s | 210 to 395 | 3.5 to 6.0 s | 69 to 77% |
 | With all, on another host | 3.2 to 4.5 s | 1,000 | 54 ms | 50 to 54% |
 
-## Open: the duration of the move, and late deliveries
+## Fixed later: the duration of the move, and late deliveries
 
-The move still takes over 1 s, and half of the deliveries are late. It cannot be faster than 500 TLS handshakes, and one relay has twice its
+The move still took over 1 s, and half of the deliveries were late. It could not be faster than 500 TLS handshakes, and one relay had twice its
 load until they return. No profile has shown that these explain all of it. With 200 participants and three relays, the move took about 1 s.
+
+[Standby connections](endpoint-selector.md) removed the handshakes. The surviving relay's load remains a matter of sizing.
 
 ## Cost
 
-A client can have two logons in progress. For 30 s after a relay's return, another one that sends slowly keeps its participants, unless further
+For 30 s after a relay's return, another one that sends slowly keeps its participants, unless further
 relays can take them. A relay with most of the participants sets the batch interval for all, up to `max_batch_interval`.
 
 ## Test
 
-`EdgeExclusionTest`, and `SlowLogonTest`, whose `movesWithinOneSecond` is expected to fail.
+`EdgeExclusionTest`, and `SlowLogonTest`.

@@ -1,4 +1,4 @@
-# A Python feed with a backlog moves to a slower relay (open)
+# A Python feed with a backlog moves to a slower relay
 
 Found by an independent model tester of the clients.
 
@@ -10,4 +10,6 @@ moves there, and stalled for 1.1 to 3.1 s in three runs. Nothing is lost.
 **Attempts.** Never leaving one slow relay for another avoided it, but [let a feed fall behind without limit](bug-feed-stays-on-slower-relay.md), which is worse.
 Comparing the two relays' live ends has not been tried.
 
-**Test.** `test_replaying_feed_keeps_slow_relay_that_is_ahead` in `python/tests/test_relay_changes.py`, expected to fail
+**Fixed** by [the endpoint selector](endpoint-selector.md). The two relays' positions are compared with each other, and the flag `replayed` decides nothing.
+
+**Test.** `test_replaying_feed_keeps_slow_relay_that_is_ahead`.

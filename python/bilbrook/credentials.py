@@ -17,6 +17,24 @@ class Endpoint:
     port: int
 
 
+class _ResumingContext(ssl.SSLContext):
+    """Offers the previous connection's session, for which asyncio has no parameter."""
+
+    _previous: ssl.SSLObject | None = None
+
+    def wrap_bio(
+        self,
+        incoming: ssl.MemoryBIO,
+        outgoing: ssl.MemoryBIO,
+        server_side: bool = False,
+        server_hostname: str | bytes | None = None,
+        session: ssl.SSLSession | None = None,
+    ) -> ssl.SSLObject:
+        session = self._previous.session if self._previous else session
+        self._previous = super().wrap_bio(incoming, outgoing, server_side, server_hostname, session)
+        return self._previous
+
+
 @dataclass(frozen=True)
 class Credentials:
     """A firm's identity, and the service's endpoints in the firm's order of preference."""
@@ -42,8 +60,8 @@ class Credentials:
                 token=values["token"],
                 ca_certificate=base64.b64decode(values["ca_certificate"], validate=True),
                 gateway_ids=tuple(map(int, _split_list(values["gateway_ids"]))),
-                ingresses=tuple(map(_parse_endpoint, _split_list(values["ingresses"]))),
-                relays=tuple(map(_parse_endpoint, _split_list(values["relays"]))),
+                ingresses=tuple(map(parse_endpoint, _split_list(values["ingresses"]))),
+                relays=tuple(map(parse_endpoint, _split_list(values["relays"]))),
             )
         except KeyError as error:
             raise ValueError(f"{path}: key {error.args[0]} is missing") from None
@@ -53,9 +71,11 @@ class Credentials:
     def create_tls_context(self) -> ssl.SSLContext:
         """Returns a TLS 1.3 context that trusts only the cluster CA.
 
-        The caller checks the node name, which need not be a valid host name.
+        The caller checks the node name, which need not be a valid host name. Each connection
+        resumes the TLS session of the previous one, so use one context for each node.
         """
-        context = ssl.create_default_context(cadata=self.ca_certificate)
+        context = _ResumingContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_verify_locations(cadata=self.ca_certificate)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False
         return context
@@ -65,7 +85,7 @@ def _split_list(value: str) -> list[str]:
     return value.split(",") if value else []
 
 
-def _parse_endpoint(value: str) -> Endpoint:
+def parse_endpoint(value: str) -> Endpoint:
     fields = value.split()
     if len(fields) != 4:
         raise ValueError(f"expected 'node zone host port', but got {value!r}")

@@ -5,6 +5,7 @@ It mirrors Java's `EndpointSelector`, and both run protocol/vectors/endpoint-sel
 
 import enum
 import hashlib
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
@@ -20,6 +21,8 @@ _MAX_STANDBY_DELAY_NS = 5_000_000_000
 _IMPAIRED_PERIOD_NS = 30_000_000_000
 # Longer than an election, during which no server advances.
 _STALL_TIMEOUT_NS = 1_000_000_000
+_TRANSIT_SAMPLE_COUNT = 4
+_MAX_EXTRA_TRANSIT_NS = 10_000_000
 
 
 class ServerProgress(NamedTuple):
@@ -125,6 +128,7 @@ class _Link:
         self.dial_time_ns = self.status_time_ns = now_ns
         self.progress: ServerProgress | None = None
         self.is_draining = self.is_silent = self.is_return_requested = False
+        self.transits_ns: deque[int] = deque(maxlen=_TRANSIT_SAMPLE_COUNT)
         # The best position of any server at `_target_time_ns`, which this one has yet to reach.
         self._target: ServerProgress | None = None
         self._target_time_ns = self._advance_time_ns = now_ns
@@ -145,6 +149,14 @@ class _Link:
         return (
             self.get_health(now_ns) == _Health.HEALTHY
             and self.status_time_ns - self._advance_time_ns <= _STALL_TIMEOUT_NS
+        )
+
+    def has_slower_path_than(self, other: "_Link") -> bool:
+        """Compares every pair of recent samples, so neither a queue nor a clock step counts."""
+        return (
+            len(self.transits_ns) == len(other.transits_ns) == _TRANSIT_SAMPLE_COUNT
+            and not other.is_silent
+            and min(self.transits_ns) - max(other.transits_ns) > _MAX_EXTRA_TRANSIT_NS
         )
 
     def record_progress(
@@ -246,6 +258,18 @@ class EndpointSelector:
                     best = other.progress
             link.is_draining = is_draining and now_ns >= self._drain_ignore_end_ns
             link.record_progress(progress, best, self._settings.max_lag_ns, now_ns)
+
+    def on_timestamp(self, endpoint: Endpoint, send_time_ns: int, now_ns: int) -> None:
+        """A message that the server sent at the market time `send_time_ns` has arrived.
+
+        The active or preferred server is impaired if its path is lastingly 10 ms slower.
+        """
+        if link := self._links.get(endpoint):
+            link.transits_ns.append(now_ns - send_time_ns)
+            if (link is self._active or link.host is self._hosts[0]) and any(
+                map(link.has_slower_path_than, self._links.values())
+            ):
+                self.on_impaired(endpoint, now_ns)
 
     def on_frame_progress(self, sent_sequence: int, received_sequence: int, now_ns: int) -> None:
         """The active server is impaired while it receives no outstanding frame for `max_lag_ns`.
@@ -408,7 +432,12 @@ class EndpointSelector:
             pause_ns = _compute_backoff_ns(
                 interval_ns, self._discarded_count, _MAX_STANDBY_DELAY_NS
             )
-        elif not self._has_activated and len(self._links) == 1 and preferred.is_in_use:
+        elif (
+            not self._has_activated
+            and len(self._links) == 1
+            and preferred.is_in_use
+            and not preferred.failure_count
+        ):
             pause_ns = settings.first_dial_delay_ns
         wait_ns = self._last_dial_time_ns + pause_ns - now_ns
         if wait_ns > 0 and not (self._is_dial_due and is_urgent):

@@ -1,18 +1,18 @@
-"""The control and data connections of a participant to one relay."""
+"""One session of a participant on a control connection: its data connection and its stream."""
 
 import asyncio
 import contextlib
+import itertools
 import struct
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bilbrook.batch import Ciphertext
-from bilbrook.credentials import Credentials, Endpoint
 from bilbrook.socket_times import HAS_RAW_CLOCK, read_raw_clock_ns
 from bilbrook.wire import (
     CONNECTION_ERRORS,
@@ -30,22 +30,26 @@ SCHEMA_ID = 3
 VERSION = 4
 _LOGON, _REJECT, _ATTACH, _CIPHERTEXT, _KEY, _HEARTBEAT, _PROGRESS = 1, 3, 4, 5, 6, 7, 8
 _LOCATE, _LOCATE_REPLY, _SUBSCRIBE, _SEALED = 9, 10, 11, 12
-_RETRYABLE_STATUSES = (1, 5)
-_BEYOND_END, _HISTORY_CHANGED = 7, 8
-_FLAG_LATE, _FLAG_HOLD, _FLAG_DEGRADED, _FLAG_REPLAYED, _FLAG_MODEL_ONLY = 1, 2, 4, 8, 16
-_FLAG_NO_LEADER = 32
+_UNAVAILABLE, _TOO_MANY_CONNECTIONS, _BEYOND_END, _HISTORY_CHANGED = 1, 5, 7, 8
+_OPTION_STANDBY = 2
+_FLAG_LATE, _FLAG_HOLD, _FLAG_REPLAYED, _FLAG_MODEL_ONLY, _FLAG_NO_LEADER = 1, 2, 8, 16, 32
 _KEY_FORMAT = "24xqQqii16s32sBi"
 _HEARTBEAT_FORMAT = "24xBq"
 _SILENCE_TIMEOUT_S = 1.0
-_REPLY_TIMEOUT_S = 5.0
 _PROGRESS_INTERVAL_S = 0.1
-_MIN_SESSION_NS = 2_000_000_000  # Limits the moves of a client whose relays are all degraded.
+# The first probes come faster, so that the relay soon knows the path delay.
+_INITIAL_PROGRESS_INTERVAL_S = 0.02
+_INITIAL_PROGRESS_COUNT = 12
 _MAX_QUEUED_COUNT = 64
 # A key waits for its ciphertext during at most this many heartbeats, which take one second.
 _MAX_STALLED_HEARTBEAT_COUNT = 20
 _CLOCK_SAMPLE_COUNT = 8
 _DRIFT_DIVISOR = 2000  # 500 ppm
 _SLEW_DIVISOR = 8  # Covers a time daemon's slew of up to 10%.
+
+
+class WorkerFullError(ConnectionError):
+    """The worker refuses further sessions, but another of its node may not."""
 
 
 class BeyondEndError(ServiceError):
@@ -73,9 +77,9 @@ class Key:
         return bool(self.flags & _FLAG_REPLAYED)
 
 
-def encode_logon(firm: str, token: str) -> bytes:
-    block = struct.pack("<Hx", VERSION)
-    return _encode_feed_message(_LOGON, block, encode_text(firm) + encode_text(token))
+def encode_logon(firm: str, token: str, is_standby: bool = False) -> bytes:
+    block = struct.pack("<HB", VERSION, _OPTION_STANDBY if is_standby else 0)
+    return encode_feed_message(_LOGON, block, encode_text(firm) + encode_text(token))
 
 
 def decode_key(message: Message) -> Key:
@@ -93,29 +97,25 @@ def unseal_message(secret: AESGCM, sealed: Message) -> Message:
 class RelaySession:
     """Reads one ordered stream. A slow consumer fills the socket, and the relay then waits."""
 
-    def __init__(self, cleanup: contextlib.ExitStack) -> None:
+    def __init__(self) -> None:
         self.epoch = 0
         self.is_results_only = False
         self.is_live = False
         self.is_stalled = False
         self.is_subscribed = False
-        self.endpoints: list[Endpoint] = []
-        self._cleanup = cleanup
+        self.is_logged_on = False
+        self._cleanup = contextlib.ExitStack()
+        self._tasks: list[asyncio.Task[None]] = []
         self._next_batch_number = 0
         self._located_sequence = 0
         self._keys: dict[int, Key] = {}
         self._ciphertexts: dict[int, Ciphertext] = {}
-        self._messages: asyncio.Queue[tuple[Message, bool] | Exception] = asyncio.Queue(
-            _MAX_QUEUED_COUNT
-        )
+        self._messages: asyncio.Queue[tuple[Message, bool] | Exception] = asyncio.Queue()
+        # Only the data connection waits, so that a slow consumer delays no ServerStatus.
+        self._queue_capacity = asyncio.Semaphore(_MAX_QUEUED_COUNT)
         self._prober = Prober(None)
-        self._start_time_ns = time.monotonic_ns()
-        self._is_degraded = False
-        self._is_leader_lost = False
         self._is_replaying = False
-        # Whether this candidate may have batches that the active session's slow relay lacks.
-        self._may_be_ahead = False
-        self._rejection: ServiceError | None = None
+        self._is_stopped = False
         self._stalled_heartbeat_count = 0
         # For recent probes: the monotonic time that the relay echoes, and the unslewed time.
         self._probe_times_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
@@ -127,81 +127,68 @@ class RelaySession:
         # The same times for the latest message.
         self._last_relay_time_ns = (0, 0)
 
-    async def connect(self, credentials: Credentials, endpoint: Endpoint) -> None:
-        tls = (credentials.create_tls_context(), endpoint.node)
-        self._control = await Connection.open(SCHEMA_ID, endpoint.host, endpoint.port, tls)
-        self._cleanup.callback(self._control.close)
-        self._control.send(encode_logon(credentials.firm, credentials.token))
-        reply = _check_reject(await self._control.receive(_REPLY_TIMEOUT_S, VERSION))
+    def accept_logon(self, control: Connection, host: str, reply: Message) -> None:
         ticket, secret, self.epoch, self._spread_target_ns, data_port, self.is_results_only = (
             reply.unpack_fields("16s16sqiH?")
         )
-        for line in reply.decode_text().splitlines():
-            node, _zone, host, port = line.split()
-            self.endpoints.append(Endpoint(node, host, int(port)))
-        data = await Connection.open(SCHEMA_ID, endpoint.host, data_port, None)
-        self._cleanup.callback(data.close)
-        data.send(_encode_feed_message(_ATTACH, ticket))
-        self._start_task(self._receive_messages(self._control, None))
-        self._start_task(self._receive_messages(data, AESGCM(secret)))
-        self._start_task(self._send_progress())
+        self._control, self.is_logged_on = control, True
+        self._tasks = [
+            asyncio.create_task(self._receive_data(host, data_port, ticket, AESGCM(secret))),
+            asyncio.create_task(self._send_progress()),
+        ]
+
+    def add_control_message(self, message: Message) -> None:
+        self._add_message(message, False)
+
+    def stop(self, error: Exception) -> None:
+        """Stops reading and sending. The consumer gets `error` after the queued messages."""
+        for task in self._tasks:
+            task.cancel()
+        self._is_stopped = True
+        self._messages.put_nowait(error)
+
+    def close(self) -> None:
+        """Closes the data connection. Before the relay has ended the session, that closes both."""
+        self._cleanup.close()
 
     async def locate_sequence(self, sequence: int, deadline: float) -> tuple[int, int]:
         """Returns the number of the batch that holds `sequence`, and `sequence`.
 
         For 0, it returns the number and the first sequence number of the next batch.
 
-        Raises ConnectionError if the relay is degraded, or `time.monotonic()` passes `deadline`.
+        Raises ConnectionError if the relay is stalled once `time.monotonic()` passes `deadline`.
         """
-        self._control.send(_encode_feed_message(_LOCATE, struct.pack("<q", sequence)))
+        self._send_request(_LOCATE, struct.pack("<q", sequence))
         while not self._next_batch_number:
-            if self.should_move() or (self.is_stalled and time.monotonic() > deadline):
+            if self.is_stalled and time.monotonic() > deadline:
                 raise ConnectionError(f"the relay has no leader, or lacks sequence {sequence}")
             await self._process_message()
         return self._next_batch_number, self._located_sequence
 
-    async def check_health(self) -> bool:
-        """Waits until the path is measured, and returns whether the relay is not degraded."""
-        async with asyncio.timeout(_REPLY_TIMEOUT_S):
-            while len(self._probe_arrivals_ns) < _CLOCK_SAMPLE_COUNT and not self._is_degraded:
+    async def wait_until_level(
+        self, active: "RelaySession", get_subscription: Callable[[], tuple[int, int] | None]
+    ) -> None:
+        """Measures the path, subscribes, and returns once replacing `active` delays no batch."""
+        while len(self._probe_arrivals_ns) < _CLOCK_SAMPLE_COUNT:
+            await self._process_message()
+        while not (self.is_subscribed and self.is_live) and (subscription := get_subscription()):
+            if not self.is_subscribed:
+                self.send_subscription(*subscription)
+            batch_number = self._next_batch_number
+            key = self._keys.get(batch_number)
+            if key and (active._is_replaying or not key.is_replayed):
+                return
+            if key and batch_number < subscription[0] and batch_number in self._ciphertexts:
+                del self._keys[batch_number], self._ciphertexts[batch_number]
+                self._next_batch_number += 1
+            else:
                 await self._process_message()
-        return not self._is_degraded
-
-    async def check_liveness(self) -> bool:
-        """Waits for the subscription's first key or live heartbeat; False if it is a replay."""
-        async with asyncio.timeout(_REPLY_TIMEOUT_S):
-            while not self._keys and not self.is_live:
-                await self._process_message()
-        return not any(key.is_replayed for key in self._keys.values())
-
-    async def check_takeover(
-        self, active: "RelaySession", find_subscription: Callable[[int], tuple[int, int] | None]
-    ) -> bool:
-        """Returns whether this new session should replace `active`.
-
-        It waits for a key or the live end, since a relay that trails the leader also notices the
-        leader's failure late. After a final rejection it returns True, and the next read raises.
-        """
-        await self._process_message()  # The first heartbeat has the relay's flags.
-        if self._is_degraded and not self._is_leader_lost and not active._is_leader_lost:
-            # A relay that trails the leader by over 1 s rejects Locate, so the flag comes first.
-            self._may_be_ahead = (
-                active._is_replaying or await self._locate_live_end() > active._next_batch_number
-            )
-        if self._is_better_than(active) and (subscription := find_subscription(self.epoch)):
-            self.send_subscription(*subscription)
-            try:
-                while self._is_better_than(active) and not self._keys and not self.is_live:
-                    await self._process_message()
-            except ServiceError as error:
-                self._rejection = error
-        return self._is_better_than(active)
 
     def send_subscription(self, batch_number: int, previous_hash: int) -> None:
-        self.is_subscribed = True
+        self.is_subscribed, self.is_live = True, False
         self._next_batch_number = batch_number
         block = struct.pack("<qQq", batch_number, previous_hash, 0)
-        self._control.send(_encode_feed_message(_SUBSCRIBE, block))
+        self._send_request(_SUBSCRIBE, block)
 
     async def receive_batch(self) -> tuple[Key, bytes] | None:
         """Returns the next batch if it is complete, or else processes one more message."""
@@ -229,29 +216,9 @@ class RelaySession:
         lag_ns = self._compute_latest_market_time_ns() - key.release_time_ns
         return bool(key.max_lead_ns + lag_ns > self._spread_target_ns)
 
-    def should_move(self) -> bool:
-        """Returns whether the relay asks its participants to move, and names another."""
-        return (
-            self._is_degraded
-            and len({endpoint.node for endpoint in self.endpoints}) > 1
-            and time.monotonic_ns() - self._start_time_ns > _MIN_SESSION_NS
-        )
-
-    async def _locate_live_end(self) -> int:
-        """Returns the number of the relay's next batch, and leaves the session unsubscribed."""
-        self._control.send(_encode_feed_message(_LOCATE, struct.pack("<q", 0)))
-        async with asyncio.timeout(_REPLY_TIMEOUT_S):
-            while not self._next_batch_number:
-                await self._process_message()
-        batch_number, self._next_batch_number = self._next_batch_number, 0
-        return batch_number
-
-    def _is_better_than(self, active: "RelaySession") -> bool:
-        if self._is_degraded and (
-            self._is_leader_lost or not (active._is_leader_lost or self._may_be_ahead)
-        ):
-            return False
-        return active._is_degraded
+    def _send_request(self, template_id: int, block: bytes) -> None:
+        if not self._is_stopped:
+            self._control.send(encode_feed_message(template_id, block))
 
     def _compute_earliest_market_time_ns(self, now_ns: int) -> int:
         return _compute_lower_bound_ns(*self._relay_time_ns, now_ns)
@@ -268,25 +235,27 @@ class RelaySession:
                 if _compute_upper_bound_ns(*probe, now_ns) < lower_bound_ns:
                     self._probe_arrivals_ns.remove(probe)
 
-    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
-        self._cleanup.callback(asyncio.create_task(coroutine).cancel)
-
-    async def _receive_messages(self, connection: Connection, secret: AESGCM | None) -> None:
-        """`secret` is None for the control connection, which is silent for long periods."""
-        timeout_s = _SILENCE_TIMEOUT_S if secret else None
+    async def _receive_data(self, host: str, port: int, ticket: bytes, secret: AESGCM) -> None:
         try:
+            connection = await Connection.open(SCHEMA_ID, host, port, None)
+            self._cleanup.callback(connection.close)
+            connection.send(encode_feed_message(_ATTACH, ticket))
             while True:
-                message = await connection.receive(timeout_s, VERSION)
+                await self._queue_capacity.acquire()
+                message = await connection.receive(_SILENCE_TIMEOUT_S, VERSION)
                 if message.template_id == _CIPHERTEXT:
                     message.unpack_fields("q")  # Checks the unauthenticated block length.
-                elif secret:
+                else:
                     message = unseal_message(secret, message)
-                if message.template_id in (_KEY, _HEARTBEAT):
-                    self._record_relay_time(*message.unpack_fields("q"))
-                await self._messages.put((message, secret is not None))
+                self._add_message(message, True)
         except (*CONNECTION_ERRORS, ServiceError) as error:
             # Anyone on the path can corrupt the data connection, so that must not end the feed.
-            await self._messages.put(ConnectionError(repr(error)) if secret else error)
+            self._messages.put_nowait(ConnectionError(repr(error)))
+
+    def _add_message(self, message: Message, is_from_data_connection: bool) -> None:
+        if message.template_id in (_KEY, _HEARTBEAT):
+            self._record_relay_time(*message.unpack_fields("q"))
+        self._messages.put_nowait((message, is_from_data_connection))
 
     def _record_relay_time(self, send_time_ns: int) -> None:
         """Runs at the arrival. A bound that a hold has delayed would prolong the next hold."""
@@ -300,12 +269,14 @@ class RelaySession:
         self._discard_refuted_probes(now_ns)
 
     async def _process_message(self) -> None:
-        received = self._rejection or await self._messages.get()
+        received = await self._messages.get()
         if isinstance(received, Exception):
             raise received
         message, is_from_data_connection = received
+        if is_from_data_connection:
+            self._queue_capacity.release()
         self.is_stalled = False
-        template_id = _check_reject(message).template_id
+        template_id = message.template_id
         if template_id == _CIPHERTEXT:
             self._add_ciphertext(message.unpack_fields("q")[0], message.data)
         elif template_id == _LOCATE_REPLY:
@@ -333,8 +304,6 @@ class RelaySession:
         self._ciphertexts[batch_number] = Ciphertext(data)
 
     def _record_relay_state(self, message: Message, flags: int) -> None:
-        self._is_degraded = bool(flags & _FLAG_DEGRADED)
-        self._is_leader_lost = bool(flags & _FLAG_NO_LEADER)
         self._is_replaying = bool(flags & _FLAG_REPLAYED)
         send_time_ns, probe_monotonic_ns, probe_receive_time_ns = message.unpack_fields("qqq")
         if send_time_ns:
@@ -363,13 +332,16 @@ class RelaySession:
         return ConnectionError(f"the ciphertext of batch {self._next_batch_number} was altered")
 
     async def _send_progress(self) -> None:
-        while True:
+        for probe_count in itertools.count():
             unslewed_ns = read_raw_clock_ns()
             probe = self._prober.sample_probe()
             self._probe_times_ns.append((probe[1], unslewed_ns))
             block = struct.pack(f"<qq{PROBE_FORMAT}", self._next_batch_number, 0, *probe)
-            self._control.send(_encode_feed_message(_PROGRESS, block))
-            await asyncio.sleep(_PROGRESS_INTERVAL_S)
+            self._send_request(_PROGRESS, block)
+            is_measuring = probe_count < _INITIAL_PROGRESS_COUNT
+            await asyncio.sleep(
+                _INITIAL_PROGRESS_INTERVAL_S if is_measuring else _PROGRESS_INTERVAL_S
+            )
 
 
 def _compute_lower_bound_ns(send_ns: int, arrival_ns: int, now_ns: int) -> int:
@@ -386,15 +358,18 @@ def _compute_max_drift_ns(elapsed_ns: int) -> int:
     return elapsed_ns // (_DRIFT_DIVISOR if HAS_RAW_CLOCK else _SLEW_DIVISOR)
 
 
-def _encode_feed_message(template_id: int, block: bytes, data: bytes = b"") -> bytes:
+def encode_feed_message(template_id: int, block: bytes, data: bytes = b"") -> bytes:
     return encode_message(SCHEMA_ID, template_id, block, data, VERSION)
 
 
-def _check_reject(message: Message) -> Message:
+def check_reject(message: Message) -> Message:
     if message.template_id != _REJECT:
         return message
     (status,) = message.unpack_fields("B")
-    if status in _RETRYABLE_STATUSES:
-        raise ConnectionError(message.decode_text())
-    error_types = {_BEYOND_END: BeyondEndError, _HISTORY_CHANGED: HistoryChangedError}
+    error_types: dict[int, type[Exception]] = {
+        _UNAVAILABLE: ConnectionError,
+        _TOO_MANY_CONNECTIONS: WorkerFullError,
+        _BEYOND_END: BeyondEndError,
+        _HISTORY_CHANGED: HistoryChangedError,
+    }
     raise error_types.get(status, ServiceError)(message.decode_text())

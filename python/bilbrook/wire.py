@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from bilbrook.credentials import Endpoint, parse_endpoint
 from bilbrook.peeking_reader import PeekingReader
 from bilbrook.socket_times import (
     HAS_KERNEL_TIMESTAMPS,
@@ -71,6 +72,12 @@ class Message:
     def decode_text(self) -> str:
         (length,) = unpack_checked(_TEXT_LENGTH.format, self.data)
         return self.data[_TEXT_LENGTH.size : _TEXT_LENGTH.size + length].decode(errors="replace")
+
+    def decode_endpoints(self) -> list[Endpoint]:
+        try:
+            return [parse_endpoint(line) for line in self.decode_text().splitlines()]
+        except ValueError as error:
+            raise ServiceError(f"the service sent a malformed endpoint: {error}") from error
 
 
 def encode_text(text: str) -> bytes:

@@ -2,6 +2,8 @@
 
 import asyncio
 import struct
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from dataclasses import replace
 from unittest import mock
 
@@ -24,6 +26,11 @@ POSITION = FeedPosition(next_batch_number=5, next_sequence=100, epoch=6, hash=11
 LOCATE, LOCATE_REPLY = 9, 10
 
 
+def patch_sessions(create_session: Callable[[], object]) -> AbstractContextManager:
+    connector = mock.Mock(wait_for_session=mock.AsyncMock(side_effect=lambda _: create_session()))
+    return mock.patch.object(participant, "RelayConnector", return_value=connector)
+
+
 def read_delivery(
     from_sequence: int | None,
     position: FeedPosition | None,
@@ -31,8 +38,7 @@ def read_delivery(
     key: Key | None = None,
     epoch: int = 6,
 ) -> Delivery:
-    session = mock.Mock(epoch=epoch, endpoints=[], is_results_only=False, connect=mock.AsyncMock())
-    session.should_move.return_value = False
+    session = mock.Mock(epoch=epoch, is_results_only=False)
     session.locate_sequence = mock.AsyncMock(return_value=(5, from_sequence))
     session.receive_batch = mock.AsyncMock(
         side_effect=[error or (key or read_key_vector(), read_vector("feed", "Batch"))]
@@ -42,7 +48,7 @@ def read_delivery(
         credentials = mock.Mock(relays=[mock.Mock()])
         return await anext(read_feed(credentials, from_sequence, position=position))
 
-    with mock.patch.object(participant, "RelaySession", return_value=session):
+    with patch_sessions(lambda: session):
         return asyncio.run(read_first())
 
 
@@ -101,7 +107,8 @@ def test_feed_keeps_located_live_end_in_new_epoch(is_restored_log_shorter: bool)
     located_sequences = []
 
     class ScriptedSession(RelaySession):
-        async def connect(self, *_: object) -> None:
+        def __init__(self) -> None:
+            super().__init__()
             self.epoch = epochs.pop(0)
             self._control = mock.Mock(send=self.process_request)
 
@@ -124,7 +131,7 @@ def test_feed_keeps_located_live_end_in_new_epoch(is_restored_log_shorter: bool)
     async def read_first() -> Delivery:
         return await anext(read_feed(mock.Mock(relays=[mock.Mock()])))
 
-    with mock.patch.object(participant, "RelaySession", ScriptedSession):
+    with patch_sessions(ScriptedSession):
         if is_restored_log_shorter:
             with pytest.raises(HistoryChangedError, match="epoch changed from 4 to 6"):
                 asyncio.run(read_first())

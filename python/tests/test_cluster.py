@@ -14,7 +14,16 @@ from pathlib import Path
 
 import pytest
 
-from bilbrook import Acknowledgement, Credentials, Gateway, Outcome, ServiceError, read_feed
+from bilbrook import (
+    Acknowledgement,
+    Credentials,
+    Gateway,
+    Outcome,
+    ServiceError,
+    read_feed,
+    relay_session,
+)
+from bilbrook.wire import Connection
 
 PROJECT_DIRECTORY = Path(__file__).parents[2]
 TEST_TIMEOUT_S = 120
@@ -56,6 +65,21 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 def run_test(coroutine: Coroutine[None, None, None]) -> None:
     asyncio.run(asyncio.wait_for(coroutine, TEST_TIMEOUT_S))
+
+
+def test_resumes_tls_session(cluster: Cluster) -> None:
+    credentials, relay = cluster.credentials, cluster.credentials.relays[0]
+    tls = (credentials.create_tls_context(), relay.node)
+
+    async def connect_three_times() -> None:
+        for index in range(3):
+            control = await Connection.open(relay_session.SCHEMA_ID, relay.host, relay.port, tls)
+            control.send(relay_session.encode_logon(credentials.firm, credentials.token, True))
+            await control.receive(None, relay_session.VERSION)
+            assert control._writer.get_extra_info("ssl_object").session_reused == (index > 0)
+            control.close()
+
+    run_test(connect_three_times())
 
 
 async def submit_until_acknowledged(gateway: Gateway, payload: bytes) -> Acknowledgement:

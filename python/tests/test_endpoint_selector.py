@@ -70,6 +70,8 @@ def apply_event(selector: EndpointSelector, event: dict[str, Any], time_ms: int)
             selector.on_impaired(endpoint, now_ns)
         case "switchFailed":
             selector.on_switch_failed(endpoint, now_ns)
+        case "timestamp":
+            selector.on_timestamp(endpoint, now_ns - event["delayMs"] * MILLISECOND_NS, now_ns)
         case "silence":
             selector.on_silence(endpoint)
         case "returnRequested":

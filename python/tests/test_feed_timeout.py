@@ -17,7 +17,6 @@ from test_timeouts import VirtualTimeSelector
 
 from bilbrook import read_feed
 from bilbrook.credentials import Endpoint
-from bilbrook.relay_session import RelaySession
 from bilbrook.wire import CONNECT_TIMEOUT_S, Connection
 
 
@@ -31,10 +30,8 @@ def test_times_out_on_stalled_relays_without_connection_error() -> None:
         read_batch_during(script)
 
 
-@pytest.mark.parametrize(("flags", "host_count"), [(0, 1), (FLAG_DEGRADED, 2)])
-def test_times_out_if_no_relay_locates_start(
-    monkeypatch: pytest.MonkeyPatch, flags: int, host_count: int
-) -> None:
+@pytest.mark.parametrize("flags", [0, FLAG_DEGRADED])
+def test_times_out_if_no_relay_locates_start(monkeypatch: pytest.MonkeyPatch, flags: int) -> None:
     relays = {"preferred": ScriptedRelay(), "backup": ScriptedRelay()}
     endpoints = [Endpoint(name, name, 1) for name in relays]
     hosts = set()
@@ -50,10 +47,9 @@ def test_times_out_if_no_relay_locates_start(
             await anext(read_feed(credentials, 1, timeout_s=5))
 
     monkeypatch.setattr(Connection, "open", open_connection)
-    monkeypatch.setattr(RelaySession, "should_move", lambda session: session._is_degraded)
     with pytest.raises(TimeoutError, match="has no leader"):
         VirtualTimeSelector().run_coroutine(read_batch())
-    assert len(hosts) == host_count
+    assert len(hosts) == 2
 
 
 def test_live_feed_times_out_on_cut_off_relays() -> None:
@@ -98,12 +94,14 @@ def test_uses_first_relay_that_answers_within_short_timeout(
         async with asyncio.timeout(4):
             await anext(feed)
         await asyncio.sleep(4)
-        assert [host for host, relay in relays.items() if relay.connection_count] == [expected_host]
+        assert [host for host, relay in relays.items() if relay.connection_count == 2] == [
+            expected_host
+        ]
         await feed.aclose()
 
     monkeypatch.setattr(Connection, "open", open_connection)
     VirtualTimeSelector().run_coroutine(read_batch())
-    assert [relay.connection_count for relay in relays.values()] == [0, 0]
+    assert [relay.unclosed_count for relay in relays.values()] == [0, 0]
 
 
 def read_with_short_timeout(
@@ -135,7 +133,6 @@ def read_with_short_timeout(
 
     with (
         mock.patch.object(Connection, "open", open_connection),
-        mock.patch.object(RelaySession, "should_move", lambda session: session._is_degraded),
     ):
         error = selector.run_coroutine(run_script())
     return len(deliveries), error
@@ -170,9 +167,6 @@ def test_moves_within_short_timeout(delays_s: dict[str, float]) -> None:
     assert read_with_short_timeout(relays, delays_s, script) == (1, None)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cut-off-backup-displaces-slow-relay.md"
-)
 def test_keeps_slow_attempt_if_backup_has_no_leader() -> None:
     relays = {"preferred": ScriptedRelay(), "backup": ScriptedRelay()}
     relays["backup"].heartbeat_flags = CUT_OFF_FLAGS | FLAG_REPLAYED

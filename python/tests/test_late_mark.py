@@ -1,6 +1,5 @@
 """The late mark counts from the earliest time at which another firm can have the batch."""
 
-import contextlib
 from dataclasses import replace
 
 import pytest
@@ -16,7 +15,7 @@ def test_adds_max_lead_to_lag(
 ) -> None:
     monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: 0)
     key = replace(read_key_vector(), flags=0, max_lead_ns=max_lead_ns)
-    session = relay_session.RelaySession(contextlib.ExitStack())
+    session = relay_session.RelaySession()
     session._spread_target_ns = 2000
     session._probe_arrivals_ns.append((0, key.release_time_ns + 1400))
 
@@ -31,7 +30,7 @@ def test_rejects_key_without_max_lead() -> None:
 def test_discards_bound_from_before_forward_step(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: 0)
     key = replace(read_key_vector(), flags=0, max_lead_ns=0)
-    session = relay_session.RelaySession(contextlib.ExitStack())
+    session = relay_session.RelaySession()
     session._spread_target_ns = 2000
     session._probe_arrivals_ns.append((0, key.release_time_ns - 50_000))
     session._record_relay_time(key.release_time_ns)
@@ -52,7 +51,7 @@ def test_allows_for_slew_without_raw_clock(
     monkeypatch.setattr(relay_session, "HAS_RAW_CLOCK", has_raw_clock)
     monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: 33_000_000)
     key = replace(read_key_vector(), flags=0, max_lead_ns=0)
-    session = relay_session.RelaySession(contextlib.ExitStack())
+    session = relay_session.RelaySession()
     session._spread_target_ns = 2_000_000
     session._probe_arrivals_ns.append((0, key.release_time_ns - 33_000_000))
 

@@ -15,11 +15,12 @@ from test_vectors import read_vector
 
 from bilbrook import Gateway, HistoryChangedError, read_feed, relay_session
 from bilbrook.credentials import Endpoint
+from bilbrook.relay_connector import RelayConnector
 from bilbrook.relay_session import SCHEMA_ID, VERSION
 from bilbrook.wire import Connection, decode_message, encode_message, encode_text
 
 LOGON, LOGON_REPLY, REJECT, HEARTBEAT, PROGRESS, SUBSCRIBE, SEALED = 1, 2, 3, 7, 8, 11, 12
-LOCATE, LOCATE_REPLY = 9, 10
+LOCATE, LOCATE_REPLY, SERVER_STATUS, ENDPOINTS, START_SESSION, STANDBY = 9, 10, 13, 16, 17, 18
 UNAVAILABLE, UNAUTHORIZED, HISTORY_CHANGED = 1, 2, 8
 FLAG_HOLD, FLAG_DEGRADED, FLAG_REPLAYED, FLAG_NO_LEADER = 2, 4, 8, 32
 CUT_OFF_FLAGS = FLAG_DEGRADED | FLAG_NO_LEADER
@@ -27,7 +28,11 @@ SECRET = bytes(16)
 
 
 class ScriptedRelay:
-    """Serves the batch of the test vectors, to one session at a time."""
+    """Serves the batch of the test vectors, to one session at a time.
+
+    Its `ServerStatus` follows `heartbeat_flags`: without a leader its position stops, and if it is
+    otherwise degraded it drains. `connection_count` is 1 for a standby, and 2 with a session.
+    """
 
     def __init__(self) -> None:
         self.reject_status = 0
@@ -38,27 +43,70 @@ class ScriptedRelay:
         self.corrupt_offset: int | None = None
         self.key = bytearray(read_vector("feed", "Key"))
         self.subscription_count = 0
-        self.connection_count = 0
+        self.lag_s = 0.0
+        self.is_position_frozen = False
+        self.handshake_count = 0
+        self._position_ns = 0
+        self._is_return_requested = False
+        self._readers: dict[bool, asyncio.StreamReader] = {}
+        self._has_session = False
+        self._pending_data = bytearray()
+        self.unclosed_count = 0
+
+    @property
+    def connection_count(self) -> int:
+        return len(self._readers)
 
     def open_connection(self, is_control: bool) -> Connection:
-        reader = asyncio.StreamReader()
+        reader = self._readers[is_control] = asyncio.StreamReader()
         if is_control:
             self._control = reader
+            self.handshake_count += 1
         else:
             self._data = reader
-        self.connection_count += 1
-        writer = mock.Mock(write=self._process_request, is_closing=lambda: False)
-        writer.transport.abort = self._record_close
+            self._send_data(b"")
+        self.unclosed_count += 1
+        writer = mock.Mock(write=lambda data: self._process_request(data), is_closing=lambda: False)
+        writer.transport.abort = lambda: self._record_close(reader)
         return Connection(SCHEMA_ID, reader, writer)
 
-    def _record_close(self) -> None:
-        self.connection_count -= 1
+    def _record_close(self, reader: asyncio.StreamReader) -> None:
+        self.unclosed_count -= 1
+        self._readers = {key: it for key, it in self._readers.items() if it is not reader}
+
+    def _send_status(self, control: asyncio.StreamReader) -> None:
+        if self._readers.get(True) is not control:
+            return
+        flags = self.heartbeat_flags & CUT_OFF_FLAGS
+        if flags != CUT_OFF_FLAGS and not self.is_position_frozen:
+            self._position_ns = int((100 + time.monotonic() - self.lag_s) * 1e9)
+        is_return_requested = self._is_return_requested and not flags and not self._has_session
+        block = struct.pack(
+            "<qqq??8x", 6, 1, self._position_ns, flags == FLAG_DEGRADED, is_return_requested
+        )
+        control.feed_data(encode_message(SCHEMA_ID, SERVER_STATUS, block, b"", VERSION))
+        asyncio.get_running_loop().call_later(0.25, self._send_status, control)
+
+    def _send_data(self, data: bytes) -> None:
+        self._pending_data += data
+        if reader := self._readers.get(False):
+            reader.feed_data(bytes(self._pending_data))
+            self._pending_data.clear()
 
     def _process_request(self, framed_message: bytes) -> None:
         request = decode_message(SCHEMA_ID, framed_message[4:], VERSION)
         if request.template_id == LOGON and self.reject_status:
             self._send_reply(REJECT, bytes([self.reject_status]))
         elif request.template_id == LOGON:
+            self._send_status(self._control)
+        elif request.template_id == STANDBY:
+            (self._is_return_requested,) = request.unpack_fields("?")
+            self._has_session = False
+            if reader := self._readers.pop(False, None):
+                reader.feed_eof()
+        elif request.template_id == START_SESSION:
+            self._has_session = True
+            self._pending_data.clear()
             self._send_reply(LOGON_REPLY, struct.pack("<16x16sqiH?", SECRET, 6, 1, 2, False))
         elif request.template_id == LOCATE:
             live_end_batch_number = self.next_batch_number or self.live_end_batch_number
@@ -82,17 +130,17 @@ class ScriptedRelay:
         ciphertext = bytearray(read_vector("feed", "Ciphertext"))
         if self.corrupt_offset is not None:
             ciphertext[self.corrupt_offset] ^= 8
-        self._data.feed_data(ciphertext)
+        self._send_data(ciphertext)
         self._send_sealed(bytes(self.key))
 
-    def _send_reply(self, template_id: int, block: bytes) -> None:
+    def _send_reply(self, template_id: int, block: bytes, text: str = "") -> None:
         self._control.feed_data(
-            encode_message(SCHEMA_ID, template_id, block, encode_text(""), VERSION)
+            encode_message(SCHEMA_ID, template_id, block, encode_text(text), VERSION)
         )
 
     def _send_sealed(self, framed_message: bytes) -> None:
         data = AESGCM(SECRET).encrypt(bytes(12), framed_message[4:], None)
-        self._data.feed_data(encode_message(SCHEMA_ID, SEALED, bytes(8), data, VERSION))
+        self._send_data(encode_message(SCHEMA_ID, SEALED, bytes(8), data, VERSION))
 
 
 def read_batch_during(
@@ -125,7 +173,7 @@ def read_batch_during(
     with mock.patch.object(Connection, "open", open_connection):
         VirtualTimeSelector().run_coroutine(run_script())
     assert len(delivery_times_s) == 1
-    assert [relay.connection_count for relay in relays.values()] == [0] * len(relays)
+    assert [relay.unclosed_count for relay in relays.values()] == [0] * len(relays)
     return delivery_times_s[0]
 
 
@@ -151,7 +199,7 @@ def test_returns_to_preferred_relay_once_it_is_healthy() -> None:
             await asyncio.sleep(22)
 
         assert (preferred.subscription_count, backup.subscription_count) == (1, 1)
-        assert (preferred.connection_count, backup.connection_count) == (2, 0)
+        assert (preferred.connection_count, backup.connection_count) == (2, 1)
 
     read_batch_during(script)
 
@@ -167,7 +215,7 @@ def test_keeps_live_session_while_preferred_relay_lags() -> None:
         preferred.heartbeat_flags = 0
         await asyncio.sleep(30)
 
-        assert (preferred.connection_count, backup.connection_count) == (2, 0)
+        assert (preferred.connection_count, backup.connection_count) == (2, 1)
 
     read_batch_during(script)
 
@@ -185,7 +233,7 @@ def test_repeats_no_batch_that_both_sessions_receive() -> None:
             relay._send_batch()
             await asyncio.sleep(0.5)
 
-        assert (preferred.connection_count, backup.connection_count) == (2, 0)
+        assert (preferred.connection_count, backup.connection_count) == (2, 1)
         assert preferred.subscription_count == 1
 
     read_batch_during(script)
@@ -234,9 +282,9 @@ def test_does_not_fall_behind_by_holding_batches(monkeypatch: pytest.MonkeyPatch
 
     async def measure_lags_ns() -> list[int]:
         lags_ns: list[int] = []
-        with contextlib.ExitStack() as cleanup:
-            session = relay_session.RelaySession(cleanup)
-            await session.connect(mock.Mock(firm="acme", token="t0"), Endpoint("a", "a", 1))
+        credentials = mock.Mock(firm="acme", token="t0", relays=[Endpoint("a", "a", 1)])
+        with contextlib.closing(RelayConnector(credentials, lambda: None, 30)) as connector:
+            session = await connector.wait_for_session(1)
             session._next_batch_number = 1
             sender = asyncio.create_task(send_batches())
             while len(lags_ns) < batch_count:
@@ -257,7 +305,7 @@ def test_does_not_fall_behind_by_holding_batches(monkeypatch: pytest.MonkeyPatch
 @pytest.mark.parametrize("is_gateway", [False, True])
 def test_tries_each_node_before_second_worker(is_gateway: bool) -> None:
     endpoints = [Endpoint(host[0], host, 1) for host in ["b1", "b2", "a1", "a2"]]
-    credentials = mock.Mock(gateway_ids=[0], ingresses=endpoints, relays=endpoints)
+    credentials = mock.Mock(firm="acme", gateway_ids=[0], ingresses=endpoints, relays=endpoints)
 
     async def connect_client() -> None:
         await (Gateway(credentials).__aenter__() if is_gateway else anext(read_feed(credentials)))
@@ -269,7 +317,7 @@ def test_tries_each_node_before_second_worker(is_gateway: bool) -> None:
         VirtualTimeSelector().run_coroutine(connect_client())
 
     hosts = [call.args[1] for call in open_connection.call_args_list]
-    assert hosts[:4] == ["b1", "a1", *(["b2", "a2"] if is_gateway else ["a2", "b2"])]
+    assert hosts[:4] == ["b1", "a1", "b2", "a2"]
 
 
 def test_times_out_if_no_relay_confirms_live_end() -> None:
@@ -295,29 +343,25 @@ def test_reconnects_after_pause_longer_than_timeout() -> None:
     read_batch_during(script)
 
 
-def test_keeps_degraded_relay_until_another_accepts_logon(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
-
+def test_keeps_degraded_relay_until_another_accepts_logon() -> None:
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
-        await asyncio.sleep(1)
-        preferred.heartbeat_flags = FLAG_DEGRADED
         with mock.patch.object(backup, "_process_request"):
+            await asyncio.sleep(1)
+            preferred.heartbeat_flags = FLAG_DEGRADED
             for _ in range(12):
                 await asyncio.sleep(1)
                 assert (preferred.subscription_count, preferred.connection_count) == (1, 2)
         await asyncio.sleep(8)
-        assert (preferred.connection_count, backup.connection_count) == (0, 2)
+        assert (preferred.connection_count, backup.connection_count) == (1, 2)
 
         preferred.heartbeat_flags = 0
         await asyncio.sleep(30)
-        assert (preferred.connection_count, backup.connection_count) == (2, 0)
+        assert (preferred.connection_count, backup.connection_count) == (2, 1)
 
     read_batch_during(script)
 
 
-def test_keeps_degraded_relay_while_other_is_degraded(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
-
+def test_keeps_degraded_relay_while_other_is_degraded() -> None:
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
         preferred.heartbeat_flags = backup.heartbeat_flags = FLAG_DEGRADED
         await asyncio.sleep(10)
@@ -326,26 +370,20 @@ def test_keeps_degraded_relay_while_other_is_degraded(monkeypatch: pytest.Monkey
         backup.heartbeat_flags = 0
         await asyncio.sleep(0.7)
 
-        assert (preferred.connection_count, backup.subscription_count) == (0, 1)
+        assert (preferred.connection_count, backup.subscription_count) == (1, 1)
 
     read_batch_during(script)
 
 
 @pytest.mark.parametrize("preferred_flags", [CUT_OFF_FLAGS, FLAG_DEGRADED])
-def test_moves_to_degraded_relay_that_has_later_batch(
-    monkeypatch: pytest.MonkeyPatch, preferred_flags: int
-) -> None:
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
-
+def test_moves_to_degraded_relay_that_has_later_batch(preferred_flags: int) -> None:
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
         preferred.heartbeat_flags, backup.heartbeat_flags = preferred_flags, FLAG_DEGRADED
-        backup.next_batch_number = POSITION.next_batch_number + 2
-        await asyncio.sleep(10)
+        preferred.lag_s = 2
+        await asyncio.sleep(3)
 
-        assert backup.subscription_count > 0
-        backup.next_batch_number = 0  # The subscribed candidate now confirms the live end.
-        await asyncio.sleep(1)
-        assert (preferred.connection_count, preferred.subscription_count) == (0, 1)
+        assert (backup.connection_count, backup.subscription_count) == (2, 1)
+        assert (preferred.connection_count, preferred.subscription_count) == (1, 1)
 
     read_batch_during(script)
 
@@ -364,20 +402,19 @@ def test_moves_to_degraded_relay_that_has_later_batch(
     ],
 )
 def test_moves_only_to_relay_that_has_leader(
-    monkeypatch: pytest.MonkeyPatch, preferred_flags: int, backup_flags: int, is_move_expected: bool
+    preferred_flags: int, backup_flags: int, is_move_expected: bool
 ) -> None:
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
-
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
         await asyncio.sleep(1)
         preferred.heartbeat_flags, backup.heartbeat_flags = preferred_flags, backup_flags
+        backup.is_position_frozen = bool(backup_flags & FLAG_REPLAYED)
         await asyncio.sleep(25)
         assert preferred.subscription_count == 1
 
         (backup if is_move_expected else preferred).heartbeat_flags = 0
         await asyncio.sleep(1)
 
-        expected_counts = (0, 2) if is_move_expected else (2, 0)
+        expected_counts = (1, 2) if is_move_expected else (2, 1)
         assert (preferred.connection_count, backup.connection_count) == expected_counts
         assert preferred.subscription_count == 1
 
@@ -385,17 +422,13 @@ def test_moves_only_to_relay_that_has_leader(
 
 
 @pytest.mark.parametrize("preferred_flags", [CUT_OFF_FLAGS, FLAG_DEGRADED | FLAG_REPLAYED])
-def test_moves_to_trailing_relay_at_its_first_batch(
-    monkeypatch: pytest.MonkeyPatch, preferred_flags: int
-) -> None:
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
-
+def test_moves_to_trailing_relay_at_its_first_batch(preferred_flags: int) -> None:
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
-        preferred.heartbeat_flags = preferred_flags
+        preferred.heartbeat_flags, preferred.lag_s = preferred_flags, 2
         backup.heartbeat_flags = FLAG_DEGRADED | FLAG_REPLAYED
         with mock.patch.object(ScriptedRelay, "_send_batch"):
             await asyncio.sleep(8)
-        assert (preferred.connection_count, backup.subscription_count) == (2, 1)
+        assert (preferred.connection_count, backup.subscription_count) == (1, 1)
 
         backup._send_batch()
         await asyncio.sleep(1)
@@ -403,12 +436,41 @@ def test_moves_to_trailing_relay_at_its_first_batch(
     assert read_batch_during(script) == pytest.approx(8, abs=0.2)
 
 
-def test_reports_changed_history_at_move(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+def test_fails_over_without_handshake() -> None:
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        await asyncio.sleep(2)
+        assert (backup.handshake_count, backup.subscription_count) == (1, 0)
 
+        preferred._control.feed_eof()
+        await asyncio.sleep(0.001)
+
+        assert (backup.handshake_count, backup.subscription_count) == (1, 1)
+
+    read_batch_during(script)
+
+
+def test_finds_relay_that_only_endpoints_message_lists() -> None:
+    relays = {"configured": ScriptedRelay(), "advertised": ScriptedRelay()}
+
+    async def open_connection(_schema_id: int, host: str, _port: int, tls: object) -> Connection:
+        return relays[host].open_connection(is_control=tls is not None)
+
+    async def advertise_relay() -> None:
+        credentials = mock.Mock(firm="acme", token="t0", relays=[Endpoint("a", "configured", 1)])
+        with contextlib.closing(RelayConnector(credentials, lambda: None, 30)):
+            await asyncio.sleep(0.1)
+            relays["configured"]._send_reply(ENDPOINTS, b"", "b zone advertised 1")
+            await asyncio.sleep(1)
+            assert relays["advertised"].connection_count == 1
+
+    with mock.patch.object(Connection, "open", open_connection):
+        VirtualTimeSelector().run_coroutine(advertise_relay())
+
+
+def test_reports_changed_history_at_move() -> None:
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
         preferred.heartbeat_flags, backup.heartbeat_flags = CUT_OFF_FLAGS, FLAG_REPLAYED
-        await asyncio.sleep(1)
+        await asyncio.sleep(2)
         backup._send_reply(REJECT, bytes([HISTORY_CHANGED]))
         await asyncio.sleep(1)
 
@@ -416,16 +478,12 @@ def test_reports_changed_history_at_move(monkeypatch: pytest.MonkeyPatch) -> Non
         read_batch_during(script)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-move-waits-for-slow-relay.md"
-)
-def test_moves_to_healthy_relay_while_slow_one_lacks_batch(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
+def test_moves_to_healthy_relay_while_slow_one_lacks_batch() -> None:
     healthy = ScriptedRelay()
 
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
         preferred.heartbeat_flags = CUT_OFF_FLAGS
-        backup.heartbeat_flags = FLAG_DEGRADED | FLAG_REPLAYED
+        backup.heartbeat_flags, backup.lag_s = FLAG_DEGRADED | FLAG_REPLAYED, 4
         await asyncio.sleep(2)
 
     read_batch_during(script, healthy)
@@ -433,15 +491,10 @@ def test_moves_to_healthy_relay_while_slow_one_lacks_batch(monkeypatch: pytest.M
     assert healthy.subscription_count == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-replaying-feed-moves-to-slower-relay.md"
-)
-def test_replaying_feed_keeps_slow_relay_that_is_ahead(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(relay_session.RelaySession, "should_move", lambda it: it._is_degraded)
-
+def test_replaying_feed_keeps_slow_relay_that_is_ahead() -> None:
     async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
         preferred.heartbeat_flags = backup.heartbeat_flags = FLAG_DEGRADED | FLAG_REPLAYED
-        preferred.live_end_batch_number += 1000
+        backup.lag_s = 1
         await asyncio.sleep(10)
 
         assert backup.subscription_count == 0

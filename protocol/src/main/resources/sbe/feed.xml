@@ -24,7 +24,7 @@
     </set>
     <set name="LogonOptions" encodingType="uint8">
       <choice name="sessionTag" description="The client prefers a session tag to the SHA-256 digest">0</choice>
-      <choice name="standby" description="The session uses none of the relay's capacity until it subscribes">1</choice>
+      <choice name="standby" description="The connection gets ServerStatus messages, and has no session until StartSession">1</choice>
     </set>
     <enum name="Status" encodingType="uint8">
       <validValue name="OK">0</validValue>
@@ -103,6 +103,12 @@
   </sbe:message>
   <sbe:message name="ServerStatus" id="13" description="On the control connection, where no batch delays it">
     <field name="progress" id="1" type="ServerProgress"/>
+    <field name="isReturnRequested" id="2" type="uint8" description="1 asks a standby that prefers this relay to start a session"/>
+    <field name="sendTimeNs" id="3" type="int64" description="Market time; 0 unless the relay knows it to within 2 ms"/>
+  </sbe:message>
+  <sbe:message name="StartSession" id="17" description="On a standby connection. The answer is a LogonReply or a Reject"/>
+  <sbe:message name="Standby" id="18" description="Ends the session, if any, and keeps the connection alive">
+    <field name="isPreferred" id="1" type="uint8" description="1 if the client would return to this relay"/>
   </sbe:message>
   <sbe:message name="SelectTopics" id="14" description="Before Subscribe, and repeated for a long list: limits the session to these topics and the firm's private stream">
     <field name="isFromSnapshot" id="1" type="uint8" description="1 to start each topic at its latest complete snapshot"/>

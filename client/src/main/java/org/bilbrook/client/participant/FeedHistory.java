@@ -121,6 +121,11 @@ final class FeedHistory {
     message.batchNumber(nextBatchNumber).previousHash(hash).modelVersion(modelVersion);
   }
 
+  /** Returns whether the position follows a known batch, and so is the same on every relay. */
+  boolean hasPredecessor() {
+    return hasPredecessor;
+  }
+
   long getNextBatchNumber() {
     return nextBatchNumber;
   }

@@ -4,12 +4,9 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.sbe.MessageEncoderFlyweight;
-import org.bilbrook.client.Credentials;
-import org.bilbrook.client.Endpoint;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.FormatException;
-import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.AttachEncoder;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
@@ -18,30 +15,22 @@ import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.LocateEncoder;
 import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
-import org.bilbrook.protocol.sbe.feed.RejectDecoder;
-import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.protocol.sbe.feed.SubscribeEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
-import org.bilbrook.transport.TlsMaterial;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The control and data connections to one relay worker, and the ordered stream that they carry.
+ * One session on a {@link RelayLink}: its data connection, and the ordered stream of batches.
  *
  * <p>A candidate session runs beside the active one. It measures its path before it subscribes, and
  * takes over once it is level with the client, so that moving to it makes no batch late.
  */
-final class RelaySession implements ConnectionHandler {
+final class RelaySession {
   /** Receives the events of a session. */
   interface Observer {
-    void onLogon(RelaySession source, String endpoints);
-
-    /** The session is silent before its logon. The observer closes it, or lets it continue. */
-    void onLogonTimeout(RelaySession source, String reason);
-
     /**
      * The session is level with the client's position, or replays toward it.
      *
@@ -61,24 +50,17 @@ final class RelaySession implements ConnectionHandler {
     void onHold(long timeNs);
 
     void onError(FeedException error);
-
-    /** The relay has rejected the session with a status that forbids a retry. */
-    void onRejected(RelaySession rejected, FeedException error);
-
-    void onSessionClosed(RelaySession closed, String reason);
   }
 
   /** What all sessions of one client share. */
   record Context(
       Network network,
-      Credentials credentials,
-      TlsMaterial tlsMaterial,
       ParticipantSettings settings,
       BatchDecryptor decryptor,
       FeedHistory history,
       Observer observer) {}
 
-  private static final long LOGON_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long TIMEOUT_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A feed above 16 MB/s needs its TCP acknowledgements promptly; see journal/fanout-cost.md. */
   private static final long MIN_NS_PER_BYTE_FOR_DELAYED_ACK = 64;
@@ -90,16 +72,13 @@ final class RelaySession implements ConnectionHandler {
   private final FeedHistory history;
   private final BatchDecryptor decryptor;
   private final NanoClock clock;
-  private final Endpoint relay;
-  private final boolean isCandidate;
-  private final long logonTimeoutNs;
-  private final long openTimeNs;
   private final RelayClock relayClock;
   private final PendingBatches pending;
   private final Delivery delivery = new Delivery();
   private final byte[] secret = new byte[BatchCipher.KEY_LENGTH];
   private final Connection control;
   private @Nullable Connection data;
+  private boolean isCandidate;
   private long epoch;
   private long spreadTargetNs;
   private boolean isResultsOnly;
@@ -110,16 +89,13 @@ final class RelaySession implements ConnectionHandler {
   private long lastProgressTimeNs;
   private long lastCiphertextTimeNs;
 
-  private boolean isDegraded;
-  private boolean isLeaderLost;
-  private boolean isRejected;
-  private boolean isWorkerFull;
   private boolean isTimeoutSuspected;
+  private boolean isLocating;
+  private boolean isStopped;
 
-  RelaySession(Context context, Endpoint relay, long logonTimeoutNs, boolean isCandidate) {
+  RelaySession(Context context, Connection control, boolean isCandidate) {
     this.context = context;
-    this.relay = relay;
-    this.logonTimeoutNs = logonTimeoutNs;
+    this.control = control;
     this.isCandidate = isCandidate;
     history = context.history();
     decryptor = context.decryptor();
@@ -128,77 +104,35 @@ final class RelaySession implements ConnectionHandler {
         new RelayClock(
             context.settings().clockSource(), clock, context.network().getUnslewedClock());
     pending = new PendingBatches(decryptor);
-    openTimeNs = clock.nanoTime();
-    lastProgressTimeNs = openTimeNs;
+    lastProgressTimeNs = clock.nanoTime();
     lastCiphertextTimeNs = lastProgressTimeNs;
-    control =
-        context
-            .network()
-            .connect(
-                relay.toSocketAddress(),
-                Security.forClient(context.tlsMaterial(), relay.node()),
-                this);
-    Credentials credentials = context.credentials();
-    sendControl(decryptor.codec.encodeLogon(credentials.firm(), credentials.token()));
-  }
-
-  Endpoint getRelay() {
-    return relay;
   }
 
   boolean isLoggedOn() {
     return data != null;
   }
 
-  /** Returns whether the relay asks its participants to move. */
-  boolean isDegraded() {
-    return isDegraded;
-  }
-
-  /** Returns whether the relay is degraded because it has no leader, and not merely slow. */
-  boolean isLeaderLost() {
-    return isLeaderLost;
-  }
-
-  /** Returns whether the relay fell silent or rejected the session. */
-  boolean isRelayAtFault() {
-    return isTimeoutSuspected || isRejected;
-  }
-
-  boolean isWorkerFull() {
-    return isWorkerFull;
-  }
-
-  long getAgeNs() {
-    return clock.nanoTime() - openTimeNs;
-  }
-
-  void restartTimeout() {
-    recordProgress(clock.nanoTime());
+  /** Makes a candidate subscribe without waiting for the measurement of its path. */
+  void takeOver() {
+    isCandidate = false;
   }
 
   /** Runs the timers, and returns the time until they must run again. */
   long runTimers(long nowNs) {
     deliverBatches();
-
-    long timeoutNs = isLoggedOn() ? context.settings().idleTimeout().toNanos() : logonTimeoutNs;
+    if (!isLoggedOn() || isStopped) {
+      return Long.MAX_VALUE;
+    }
+    long timeoutNs = context.settings().idleTimeout().toNanos();
     if (nowNs - lastProgressTimeNs > timeoutNs) {
       // This thread may have been paused since its last poll, so confirm after one more poll.
       if (isTimeoutSuspected) {
-        String reason = "no message for " + TimeUnit.NANOSECONDS.toMillis(timeoutNs) + " ms";
-        if (isLoggedOn()) {
-          close(reason);
-        } else {
-          context.observer().onLogonTimeout(this, reason);
-        }
+        close("no message for " + TimeUnit.NANOSECONDS.toMillis(timeoutNs) + " ms");
       }
       isTimeoutSuspected = true;
-      return LOGON_POLL_INTERVAL_NS;
+      return TIMEOUT_CONFIRMATION_NS;
     }
-    if (!isLoggedOn()) {
-      return LOGON_POLL_INTERVAL_NS;
-    }
-    if (isCandidate && streamBatchNumber == 0 && relayClock.isPathMeasured()) {
+    if (streamBatchNumber == 0 && !isLocating && (!isCandidate || relayClock.isPathMeasured())) {
       startStream();
     }
     return relayClock.sendProgress(control, history.getNextBatchNumber(), nowNs);
@@ -206,31 +140,24 @@ final class RelaySession implements ConnectionHandler {
 
   void close(String reason) {
     control.close(reason);
+    closeData(reason);
+  }
+
+  /** Ignores the data connection from now on. Closing it before the relay does would end both. */
+  void stop() {
+    isStopped = true;
+  }
+
+  void closeData(String reason) {
     if (data != null) {
       data.close(reason);
     }
   }
 
-  @Override
-  public void onMessage(
-      Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    if (MessageSchema.FEED.hasUnsupportedVersion(buffer, offset, length)) {
-      onReject(
-          Status.UNSUPPORTED_VERSION,
-          "the relay uses feed protocol version "
-              + MessageSchema.readVersion(buffer, offset)
-              + ", but this client implements version "
-              + MessageSchema.FEED.version());
-      return;
-    }
+  /** Handles the control message whose header the decryptor's codec has just read. */
+  void onControlMessage(int templateId, long receiveTimeNs) {
     FeedCodec codec = decryptor.codec;
-    int templateId = codec.readHeader(buffer, offset, length);
-    if (templateId == RejectDecoder.TEMPLATE_ID) {
-      var reject = codec.wrapDecoder(new RejectDecoder());
-      onReject(FeedCodec.readField(reject::status), FeedCodec.readField(reject::reason));
-    } else if (!isLoggedOn()) {
-      onLogonReply(codec.wrapDecoder(new LogonReplyDecoder()), receiveTimeNs);
-    } else if (templateId == LocateReplyDecoder.TEMPLATE_ID && streamBatchNumber == 0) {
+    if (templateId == LocateReplyDecoder.TEMPLATE_ID && streamBatchNumber == 0) {
       var reply = codec.wrapDecoder(new LocateReplyDecoder());
       if (history.getNextBatchNumber() == FeedHistory.NOT_LOCATED) {
         context.observer().onLocated(reply.sequence());
@@ -242,13 +169,12 @@ final class RelaySession implements ConnectionHandler {
     }
   }
 
-  @Override
-  public void onClosed(Connection closed, String reason) {
-    close(reason);
-    context.observer().onSessionClosed(this, reason);
+  /** Returns the error for the status {@code BEYOND_END}, or null if a retry may succeed. */
+  @Nullable FeedException explainBeyondEnd(String reason) {
+    return history.explainBeyondEnd(epoch, reason);
   }
 
-  private void onLogonReply(LogonReplyDecoder reply, long receiveTimeNs) {
+  void onLogonReply(LogonReplyDecoder reply, long receiveTimeNs) {
     byte[] ticket = new byte[LogonReplyDecoder.ticketLength()];
     reply.getTicket(ticket, 0, ticket.length);
     reply.getSecret(secret, 0, secret.length);
@@ -269,12 +195,12 @@ final class RelaySession implements ConnectionHandler {
       history.onLogon(epoch);
       startStream();
     }
-    context.observer().onLogon(this, FeedCodec.readField(reply::endpoints));
   }
 
   private void startStream() {
     streamBatchNumber = history.getNextBatchNumber();
-    if (streamBatchNumber == FeedHistory.NOT_LOCATED) {
+    isLocating = streamBatchNumber == FeedHistory.NOT_LOCATED;
+    if (isLocating) {
       sendControl(
           decryptor.codec.startMessage(new LocateEncoder()).sequence(history.getNextSequence()));
     } else {
@@ -284,29 +210,8 @@ final class RelaySession implements ConnectionHandler {
     }
   }
 
-  private void onReject(Status status, String reason) {
-    isRejected = true;
-    isWorkerFull = status == Status.TOO_MANY_CONNECTIONS;
-    close(reason);
-    FeedException error =
-        switch (status) {
-          case UNAUTHORIZED -> new FeedException(FeedException.Reason.UNAUTHORIZED, reason);
-          case UNSUPPORTED_VERSION ->
-              new FeedException(FeedException.Reason.UNSUPPORTED_VERSION, reason);
-          case BEFORE_START -> new FeedException(FeedException.Reason.BEFORE_START, reason);
-          case HISTORY_CHANGED -> new FeedException(FeedException.Reason.HISTORY_CHANGED, reason);
-          case BEYOND_END -> history.explainBeyondEnd(epoch, reason);
-          default -> null;
-        };
-    if (error != null) {
-      context.observer().onRejected(this, error);
-    }
-  }
-
   private void onKey(KeyDecoder key, boolean followsCiphertext, long receiveTimeNs) {
     relayClock.recordRelayTime(key.relayTime(), receiveTimeNs);
-    isDegraded = key.flags().relayDegraded();
-    isLeaderLost = key.flags().noLeader();
     pending.addKey(key);
     PendingBatch batch = pending.findCompleteBatch(key.batchNumber());
     if (batch == null && followsCiphertext) {
@@ -321,13 +226,11 @@ final class RelaySession implements ConnectionHandler {
 
   private void onHeartbeat(HeartbeatDecoder heartbeat, long receiveTimeNs) {
     relayClock.recordRelayTime(heartbeat.relayTime(), receiveTimeNs);
-    isDegraded = heartbeat.flags().relayDegraded();
-    isLeaderLost = heartbeat.flags().noLeader();
     // A key that stays undeliverable or absent means that a message was lost, so it must time out.
     if (!pending.hasKeys() && heartbeat.nextBatchNumber() <= streamBatchNumber) {
       recordProgress(receiveTimeNs);
       boolean isReplaying = heartbeat.flags().replayed();
-      context.observer().onStallChanged(this, isReplaying || isLeaderLost);
+      context.observer().onStallChanged(this, isReplaying || heartbeat.flags().noLeader());
       if (streamBatchNumber != 0
           && streamBatchNumber == history.getNextBatchNumber()
           && !(isCandidate && isReplaying)) {
@@ -340,7 +243,7 @@ final class RelaySession implements ConnectionHandler {
 
   /** Delivers every batch that is next, complete and due. */
   private void deliverBatches() {
-    while (pending.hasKeys() && !control.isClosed()) {
+    while (pending.hasKeys() && !isStopped && !control.isClosed()) {
       PendingBatch batch = pending.findCompleteBatch(streamBatchNumber);
       if (batch == null || isHeld(batch)) {
         return;
@@ -421,6 +324,9 @@ final class RelaySession implements ConnectionHandler {
     @Override
     public void onMessage(
         Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      if (isStopped) {
+        return;
+      }
       recordedLength = 0;
       FeedCodec codec = decryptor.codec;
       if (codec.readHeader(buffer, offset, length) == CiphertextDecoder.TEMPLATE_ID) {
@@ -444,7 +350,9 @@ final class RelaySession implements ConnectionHandler {
 
     @Override
     public void onClosed(Connection closed, String reason) {
-      control.close("data connection closed: " + reason);
+      if (!isStopped) {
+        control.close("data connection closed: " + reason);
+      }
     }
 
     /** Ciphertext is progress, unless the stream has passed a key that is still undeliverable. */

@@ -119,6 +119,22 @@ public final class EndpointSelector {
   }
 
   /**
+   * A message that the server sent at the market time {@code sendTimeNs} has arrived. The active or
+   * preferred server is impaired if its path is lastingly 10 ms slower than another's.
+   */
+  public void onTimestamp(Endpoint endpoint, long sendTimeNs, long nowNs) {
+    Link link = findLink(endpoint);
+    if (link == null) {
+      return;
+    }
+    link.recordTransit(nowNs - sendTimeNs);
+    if ((link.equals(active) || link.host.equals(hosts.getPreferred()))
+        && links.stream().anyMatch(link::hasSlowerPathThan)) {
+      onImpaired(endpoint, nowNs);
+    }
+  }
+
+  /**
    * The active server has reported its progress on this client's frames. It is impaired while it
    * receives none of them for {@code maxLagNs}. A backlog that advances does not count.
    *
@@ -342,6 +358,7 @@ public final class EndpointSelector {
       pauseNs = Host.computeBackoffNs(intervalNs, discardedCount, MAX_STANDBY_DELAY_NS);
     } else if (!hasActivated
         && links.size() == 1
+        && hosts.getPreferred().failureCount == 0
         && links.get(0).host.equals(hosts.getPreferred())) {
       pauseNs = settings.firstDialDelayNs();
     }

@@ -1,5 +1,6 @@
 package org.bilbrook.client.selection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.bilbrook.client.Endpoint;
@@ -20,6 +21,9 @@ final class Link {
   /** Longer than an election, during which no server advances. */
   private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(1);
 
+  private static final int TRANSIT_SAMPLE_COUNT = 4;
+  private static final long MAX_EXTRA_TRANSIT_NS = MILLISECONDS.toNanos(10);
+
   final Host host;
   final Endpoint endpoint;
   final long dialTimeNs;
@@ -32,6 +36,8 @@ final class Link {
   /** The best position of any server at {@link #targetTimeNs}, which this one has yet to reach. */
   private @Nullable ServerProgress target;
 
+  private final long[] transitsNs = new long[TRANSIT_SAMPLE_COUNT];
+  private long transitCount;
   private long targetTimeNs;
   private long advanceTimeNs;
   private boolean isTargetOverdue;
@@ -61,6 +67,22 @@ final class Link {
   /** A server that does not advance may be cut off, but that is no evidence that another is not. */
   boolean isHealthyAndAdvancing(long nowNs) {
     return getHealth(nowNs) == Health.HEALTHY && statusTimeNs - advanceTimeNs <= STALL_TIMEOUT_NS;
+  }
+
+  void recordTransit(long transitNs) {
+    transitsNs[(int) (transitCount++ % TRANSIT_SAMPLE_COUNT)] = transitNs;
+  }
+
+  /** Compares every pair of recent samples, so that neither a queue nor a clock step counts. */
+  boolean hasSlowerPathThan(Link other) {
+    boolean isSlower =
+        Math.min(transitCount, other.transitCount) >= TRANSIT_SAMPLE_COUNT && !other.isSilent;
+    for (long transitNs : transitsNs) {
+      for (long otherTransitNs : other.transitsNs) {
+        isSlower &= transitNs - otherTransitNs > MAX_EXTRA_TRANSIT_NS;
+      }
+    }
+    return isSlower;
   }
 
   /**

@@ -88,6 +88,9 @@ class EndpointSelectorTest {
       case "endpoints" -> selector.onEndpoints(parseEndpoints(event), nowNs);
       case "impaired" -> selector.onImpaired(endpoint, nowNs);
       case "switchFailed" -> selector.onSwitchFailed(endpoint, nowNs);
+      case "timestamp" ->
+          selector.onTimestamp(
+              endpoint, nowNs - event.get("delayMs").asLong() * MILLISECOND_NS, nowNs);
       case "silence" -> selector.onSilence(endpoint);
       case "returnRequested" -> selector.onReturnRequested(endpoint);
       case "sessionStarted" -> selector.onSessionStarted(endpoint, nowNs);

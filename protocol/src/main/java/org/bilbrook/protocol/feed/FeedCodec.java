@@ -118,8 +118,12 @@ public final class FeedCodec {
 
   /** Encodes a logon without options into the send buffer. */
   public LogonEncoder encodeLogon(String firm, String token) {
+    return encodeLogon(firm, token, false);
+  }
+
+  public LogonEncoder encodeLogon(String firm, String token, boolean isStandby) {
     LogonEncoder logon = startMessage(new LogonEncoder()).maxVersion(LogonEncoder.SCHEMA_VERSION);
-    logon.options().clear();
+    logon.options().clear().standby(isStandby);
     return logon.firm(firm).token(token);
   }
 

@@ -38,8 +38,8 @@ final class FeedStream {
   /** What a key's encryption adds to a turn, in bytes of equal cost. */
   private static final int KEY_COST_BYTES = 4 << 10;
 
-  /** A participant whose live end is unconfirmed for this long is sent to another relay. */
-  private static final long MAX_LIVE_END_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
+  /** A participant that waits this long for the relay's market time is sent to another relay. */
+  private static final long MAX_CLOCK_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final WorkerContext context;
   private final Spool spool;
@@ -234,10 +234,9 @@ final class FeedStream {
     long leaderTimeNs =
         Math.max(spool.getLeaderTimeNs(), lastKey == null ? 0 : lastKey.commitTimeNs());
     if (!clock.isSynchronized() || leaderTimeNs < logonMarketTimeNs) {
-      if (nowNs - logonTimeNs > MAX_LIVE_END_WAIT_NS) {
+      if (!clock.isSynchronized() && nowNs - logonTimeNs > MAX_CLOCK_WAIT_NS) {
         writer.rejectSession(
-            Status.UNAVAILABLE,
-            "the relay has no leader or no market time to confirm the live end");
+            Status.UNAVAILABLE, "the relay has no market time to confirm the live end");
       }
       return 0;
     }

@@ -43,6 +43,8 @@ final class FeedWriter {
   private final LongArrayQueue sentAhead = new LongArrayQueue();
 
   private @Nullable Connection data;
+  private Runnable ticketRevocation = () -> {};
+  private boolean isDetached;
   private long sentBytes;
   private long probeMonotonicNs;
   private long probeReceiveTimeNs;
@@ -61,6 +63,7 @@ final class FeedWriter {
 
   void writeLogonReply(TicketAcceptor tickets, long epoch, String endpoints) {
     byte[] ticket = tickets.issueTicket(control, connection -> data = connection);
+    ticketRevocation = () -> tickets.revokeTicket(ticket);
     var reply = context.codec.startMessage(new LogonReplyEncoder());
     reply
         .putTicket(ticket, 0, ticket.length)
@@ -84,8 +87,10 @@ final class FeedWriter {
   }
 
   void rejectSession(Status status, String reason) {
-    recordDisconnect();
-    FirmAcceptor.rejectConnection(control, status, reason);
+    if (!isDetached) {
+      recordDisconnect();
+      FirmAcceptor.rejectConnection(control, status, reason);
+    }
   }
 
   /** Sends a ciphertext ahead of its key, unless it is short or the socket is full. */
@@ -184,10 +189,21 @@ final class FeedWriter {
   }
 
   void close(String reason) {
-    recordDisconnect();
-    control.close(reason);
+    if (!isDetached) {
+      recordDisconnect();
+      control.close(reason);
+      detach(reason);
+    }
+  }
+
+  /** Closes only the data connection, and writes nothing further to the control connection. */
+  void detach(String reason) {
+    isDetached = true;
+    ticketRevocation.run();
     if (data != null) {
+      data.setHandler((_, _, _, _, _) -> {});
       data.close(reason);
+      data = null;
     }
   }
 

@@ -1,6 +1,5 @@
 package org.bilbrook.server.relay;
 
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.FormatException;
@@ -22,26 +21,30 @@ import org.slf4j.LoggerFactory;
 
 /** Authenticates the participants that connect to one worker. */
 final class FirmAcceptor implements ConnectionHandler {
+  /** Must set the connection's handler, or reject it. */
+  interface LogonListener {
+    void onLogon(Connection connection, Firm firm, boolean isStandby);
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FirmAcceptor.class);
 
   private final TreeNode node;
   private final RelayState state;
   private final Supplier<FirmRegistry> registrySupplier;
-  private final BiConsumer<Connection, Firm> onLogon;
+  private final LogonListener listener;
   private final FeedCodec codec = new FeedCodec();
   private final LogonTimer logonTimer = new LogonTimer();
 
-  /** {@code onLogon} must set the connection's handler, or reject it. */
   FirmAcceptor(
       TreeNode node,
       int port,
       RelayState state,
       Supplier<FirmRegistry> registrySupplier,
-      BiConsumer<Connection, Firm> onLogon) {
+      LogonListener listener) {
     this.node = node;
     this.state = state;
     this.registrySupplier = registrySupplier;
-    this.onLogon = onLogon;
+    this.listener = listener;
     node.network()
         .listen(
             node.config().getBindAddress(port),
@@ -88,13 +91,17 @@ final class FirmAcceptor implements ConnectionHandler {
     }
     try {
       var logon = codec.readMessage(new LogonDecoder(), buffer, offset, length);
-      logOn(connection, FeedCodec.readField(logon::firm), FeedCodec.readField(logon::token));
+      logOn(
+          connection,
+          FeedCodec.readField(logon::firm),
+          FeedCodec.readField(logon::token),
+          logon.options().standby());
     } catch (FormatException e) {
       rejectConnection(connection, Status.MALFORMED, "expected a Logon message: " + e.getMessage());
     }
   }
 
-  private void logOn(Connection connection, String firmName, String token) {
+  private void logOn(Connection connection, String firmName, String token, boolean isStandby) {
     FirmRegistry registry = registrySupplier.get();
     Firm firm = registry.authenticateFirm(firmName, token);
     if (!registry.isLoaded()) {
@@ -112,7 +119,7 @@ final class FirmAcceptor implements ConnectionHandler {
       rejectCredentials(connection, "firm " + firmName + " is not a participant");
     } else {
       logonTimer.remove(connection);
-      onLogon.accept(connection, firm);
+      listener.onLogon(connection, firm, isStandby);
     }
   }
 

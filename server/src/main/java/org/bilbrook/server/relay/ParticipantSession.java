@@ -1,33 +1,24 @@
 package org.bilbrook.server.relay;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import org.agrona.DirectBuffer;
 import org.bilbrook.core.clock.Probe;
-import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.LocateDecoder;
 import org.bilbrook.protocol.sbe.feed.ProgressDecoder;
-import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.protocol.sbe.feed.SubscribeDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.admin.Firm;
-import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
-import org.bilbrook.transport.ConnectionHandler;
 
-/** The control connection of one participant: its requests, its reports and their timeouts. */
-final class ParticipantSession implements ConnectionHandler {
+/** One feed on a {@link ControlConnection}: its requests, its reports and their timeouts. */
+final class ParticipantSession {
   static final long UNKNOWN_BACKLOG = -1;
 
   private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SILENCE_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long IDLE_TIMEOUT_S = 5;
-
-  /** A client sends about 10 messages a second; far more would take time from other firms' keys. */
-  private static final int MAX_MESSAGE_COUNT_PER_SECOND = 500;
 
   final FeedWriter writer;
   final FeedStream stream;
@@ -35,12 +26,9 @@ final class ParticipantSession implements ConnectionHandler {
 
   private final WorkerContext context;
   private final Spool spool;
-  private final BiConsumer<ParticipantSession, String> onClosed;
   private final long logonTimeNs;
   private Firm firm;
   private long lastReportTimeNs;
-  private long ratePeriodStartNs;
-  private int periodMessageCount;
   private long reportedLagNs;
   private long backlogNs = UNKNOWN_BACKLOG;
   private long nextHeartbeatTimeNs;
@@ -48,23 +36,16 @@ final class ParticipantSession implements ConnectionHandler {
   /** Whether the spool's release position covers every batch that was released before the logon. */
   private boolean isLiveEndConfirmed;
 
-  ParticipantSession(
-      WorkerContext context,
-      Spool spool,
-      Connection control,
-      Firm firm,
-      BiConsumer<ParticipantSession, String> onClosed) {
+  ParticipantSession(WorkerContext context, Spool spool, Connection control, Firm firm) {
     this.context = context;
     this.spool = spool;
     this.firm = firm;
-    this.onClosed = onClosed;
     writer = new FeedWriter(context, control, !firm.hasRole(FirmRole.PARTICIPANT));
     path = new PathCompensation(context.node.settings());
     stream = new FeedStream(context, spool, writer, path, firm.id());
     path.updateCompensation(firm, context.state.zoneDelays);
     logonTimeNs = context.node.getMonotonicTimeNs();
     lastReportTimeNs = logonTimeNs;
-    ratePeriodStartNs = lastReportTimeNs;
     nextHeartbeatTimeNs = lastReportTimeNs;
   }
 
@@ -72,21 +53,8 @@ final class ParticipantSession implements ConnectionHandler {
     return firm;
   }
 
-  /**
-   * Adopts the firm's entry in {@code registry}, or ends the session if it no longer permits it.
-   */
-  void revalidateFirm(FirmRegistry registry) {
-    Firm current = registry.revalidateFirm(firm);
-    if (current == null
-        || !current.hasRole(writer.isResultsOnly() ? FirmRole.RESULTS : FirmRole.PARTICIPANT)) {
-      writer.rejectSession(
-          Status.UNAUTHORIZED,
-          "the credentials of firm " + firm.name() + " have been revoked or replaced");
-    } else if (registry.hasLostCommit()) {
-      writer.rejectSession(Status.UNAVAILABLE, FirmRegistry.LOST_COMMIT_REASON);
-    } else {
-      firm = current;
-    }
+  void setFirm(Firm current) {
+    firm = current;
   }
 
   /** Returns whether the participant receives batches at their release times, or nearly. */
@@ -130,33 +98,15 @@ final class ParticipantSession implements ConnectionHandler {
         stream.getNextBatchNumber());
   }
 
-  @Override
-  public void onMessage(
-      Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    limitMessageRate(receiveTimeNs);
+  /** Handles the message whose header the context's codec has just read. */
+  void onMessage(int templateId, long receiveTimeNs) {
     FeedCodec codec = context.codec;
-    try {
-      switch (codec.readHeader(buffer, offset, length)) {
-        case LocateDecoder.TEMPLATE_ID -> stream.onLocate(codec.wrapDecoder(new LocateDecoder()));
-        case SubscribeDecoder.TEMPLATE_ID ->
-            stream.onSubscribe(codec.wrapDecoder(new SubscribeDecoder()));
-        default -> onProgress(codec.wrapDecoder(context.progressDecoder), receiveTimeNs);
-      }
-    } catch (FormatException e) {
-      writer.rejectSession(Status.MALFORMED, String.valueOf(e.getMessage()));
+    switch (templateId) {
+      case LocateDecoder.TEMPLATE_ID -> stream.onLocate(codec.wrapDecoder(new LocateDecoder()));
+      case SubscribeDecoder.TEMPLATE_ID ->
+          stream.onSubscribe(codec.wrapDecoder(new SubscribeDecoder()));
+      default -> onProgress(codec.wrapDecoder(context.progressDecoder), receiveTimeNs);
     }
-  }
-
-  @Override
-  public void onOversizedMessage(Connection source, String reason) {
-    writer.rejectSession(Status.MALFORMED, reason);
-  }
-
-  @Override
-  public void onClosed(Connection closed, String reason) {
-    stream.close();
-    writer.close(reason);
-    onClosed.accept(this, reason);
   }
 
   private void onProgress(ProgressDecoder progress, long receiveTimeNs) {
@@ -189,16 +139,5 @@ final class ParticipantSession implements ConnectionHandler {
     return key == null || key.releaseTimeNs() == 0
         ? UNKNOWN_BACKLOG
         : Math.max(0, marketTimeNs - ArrivalMeasurements.getDueTimeNs(key) - key.sendWindowNs());
-  }
-
-  private void limitMessageRate(long nowNs) {
-    if (nowNs - ratePeriodStartNs > TimeUnit.SECONDS.toNanos(1)) {
-      ratePeriodStartNs = nowNs;
-      periodMessageCount = 0;
-    }
-    if (++periodMessageCount > MAX_MESSAGE_COUNT_PER_SECOND) {
-      throw new FormatException(
-          "more than " + MAX_MESSAGE_COUNT_PER_SECOND + " messages in one second");
-    }
   }
 }

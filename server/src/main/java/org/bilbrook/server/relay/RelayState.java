@@ -27,6 +27,11 @@ final class RelayState {
   /** Whether the leader has been silent for longer than an election takes. */
   volatile boolean isLeaderLost;
 
+  /** Whether the leader has excluded this relay, or its clock's bound makes every key late. */
+  volatile boolean isDraining;
+
+  volatile RelayProgress progress = RelayProgress.NONE;
+
   volatile boolean hasLeader;
 
   volatile String leaderName = "";

@@ -4,25 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.release.ChildRelays;
 import org.bilbrook.server.node.release.TicketAcceptor;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
-import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One thread of an edge relay that admits participants and sends them the feed from the spool. */
 public final class RelayWorker implements Agent {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RelayWorker.class);
   private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** Every session's timers run within this many timer intervals. */
@@ -31,9 +24,6 @@ public final class RelayWorker implements Agent {
   /** Heap memory that all participants of a relay may hold in send queues and fetched history. */
   private static final long MAX_RELAY_QUEUED_BYTES = 256 << 20;
 
-  private static final int MAX_ENDPOINT_COUNT = 16;
-  private static final long LOSS_LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
-
   private final TreeNode node;
   private final WorkerContext context;
   private final Supplier<FirmRegistry> registry;
@@ -41,14 +31,11 @@ public final class RelayWorker implements Agent {
   private final TicketAcceptor tickets;
   private final SendCapacity capacity;
   private final List<ParticipantSession> sessions = new ArrayList<>();
-  private final Int2ObjectHashMap<String> endpointsByFirmId = new Int2ObjectHashMap<>();
+  private final ControlConnections connections;
   private FirmRegistry appliedRegistry = FirmRegistry.NOT_LOADED;
   private @Nullable KeyReleaser releaser;
   private long nextTimerTimeNs;
   private long nextStatusTimeNs;
-  private long nextLossLogTimeNs;
-  private long loggedLossCount;
-  private String lastLoss = "";
   private int timerSessionIndex;
   private volatile WorkerStatus status = WorkerStatus.INITIAL;
 
@@ -63,12 +50,13 @@ public final class RelayWorker implements Agent {
     context = new WorkerContext(node, state, fetcher);
     NodePorts ports = node.config().ports();
     tickets = new TicketAcceptor(node, ports.getFirmDataPort(workerIndex));
-    acceptor =
-        new FirmAcceptor(node, ports.getFirmPort(workerIndex), state, registry, this::admitSession);
     nextTimerTimeNs = node.getMonotonicTimeNs();
     nextStatusTimeNs = nextTimerTimeNs;
-    nextLossLogTimeNs = nextTimerTimeNs;
     capacity = new SendCapacity(nextTimerTimeNs);
+    connections = new ControlConnections(context, tickets, capacity, sessions);
+    acceptor =
+        new FirmAcceptor(
+            node, ports.getFirmPort(workerIndex), state, registry, connections::admitConnection);
   }
 
   /** Returns a recent status. Thread-safe. */
@@ -85,11 +73,13 @@ public final class RelayWorker implements Agent {
       sessions.clear();
       closeReleaser();
       releaser = new KeyReleaser(context, spool, sessions, capacity);
+      connections.setSpool(spool);
     }
     int workCount = releaser == null ? 0 : releaser.doWork();
     long nowNs = node.getMonotonicTimeNs();
     if (nowNs - nextTimerTimeNs >= 0 && (releaser == null || !releaser.isBusy())) {
       runSessionTimers(nowNs);
+      connections.sendStatuses(nowNs);
       nextTimerTimeNs = nowNs + TIMER_INTERVAL_NS;
       if (nowNs - nextStatusTimeNs >= 0) {
         nextStatusTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
@@ -124,56 +114,6 @@ public final class RelayWorker implements Agent {
     node.network().wakeup();
   }
 
-  private void admitSession(Connection connection, Firm firm) {
-    long firmSessionCount =
-        sessions.stream().filter(session -> session.getFirm().id() == firm.id()).count();
-    int participantCapacity = capacity.computeParticipantCapacity(node.getMonotonicTimeNs());
-    // Further connections of one firm must not take the room of other firms' first ones.
-    int sessionLimit = firmSessionCount == 0 ? participantCapacity : participantCapacity * 3 / 4;
-    if (releaser == null) {
-      FirmAcceptor.rejectConnection(
-          connection, Status.UNAVAILABLE, "the relay has not heard from a leader");
-    } else if (firmSessionCount >= node.settings().maxConnectionsPerFirm()) {
-      FirmAcceptor.rejectConnection(
-          connection,
-          Status.TOO_MANY_CONNECTIONS,
-          "firm %s has %d connections to this port".formatted(firm.name(), firmSessionCount));
-    } else if (sessions.size() >= sessionLimit) {
-      context.refusedParticipantCount.incrementAndGet();
-      FirmAcceptor.rejectConnection(
-          connection,
-          Status.TOO_MANY_CONNECTIONS,
-          "this worker has %d participants, and capacity for %d"
-              .formatted(sessions.size(), participantCapacity));
-    } else {
-      var session =
-          new ParticipantSession(
-              context, releaser.getSpool(), connection, firm, this::removeSession);
-      sessions.add(session);
-      connection.setHandler(session);
-      session.writer.writeLogonReply(
-          tickets,
-          releaser.getSpool().getEpoch(),
-          endpointsByFirmId.computeIfAbsent(firm.id(), this::formatEndpoints));
-    }
-  }
-
-  private String formatEndpoints(int firmId) {
-    return node.cluster().getRelayEndpoints(firmId).stream()
-        .limit(MAX_ENDPOINT_COUNT)
-        .map(
-            relay ->
-                String.join(
-                    " ", relay.node(), relay.zone(), relay.host(), String.valueOf(relay.port())))
-        .collect(Collectors.joining("\n"));
-  }
-
-  private void removeSession(ParticipantSession session, String reason) {
-    sessions.remove(session);
-    context.lostParticipantCount.incrementAndGet();
-    lastLoss = session.getFirm().name() + ": " + reason;
-  }
-
   /** Takes a slice of the sessions, so that heartbeats to all of them cannot delay a key. */
   private void runSessionTimers(long nowNs) {
     long sliceCount =
@@ -192,10 +132,10 @@ public final class RelayWorker implements Agent {
     FirmRegistry currentRegistry = registry.get();
     if (!currentRegistry.equals(appliedRegistry)) {
       appliedRegistry = currentRegistry;
-      sessions.forEach(session -> session.revalidateFirm(currentRegistry));
+      connections.revalidateFirms(currentRegistry);
     }
     limitQueuedBytes();
-    logLosses(nowNs);
+    connections.logLosses(nowNs);
     if (releaser != null) {
 
       List<ParticipantStatus> participants =
@@ -228,19 +168,6 @@ public final class RelayWorker implements Agent {
 
   private static long getHeldBytes(ParticipantSession session) {
     return session.writer.getQueuedBytes() + session.stream.getHistoryBytes();
-  }
-
-  private void logLosses(long nowNs) {
-    long lossCount = context.lostParticipantCount.get();
-    if (lossCount > loggedLossCount && nowNs - nextLossLogTimeNs >= 0) {
-      LOGGER.info(
-          "Lost {} participants, and {} remain; the last was {}",
-          lossCount - loggedLossCount,
-          sessions.size(),
-          lastLoss);
-      loggedLossCount = lossCount;
-      nextLossLogTimeNs = nowNs + LOSS_LOG_INTERVAL_NS;
-    }
   }
 
   /** Participants that are behind count too, or shorter batches would keep them from returning. */

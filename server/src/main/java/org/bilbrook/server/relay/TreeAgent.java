@@ -321,13 +321,15 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     state.hasLeader = silenceNs < LeaderTracker.LEADER_TIMEOUT_NS;
     state.isLeaderLost = silenceNs > MAX_LEADER_SILENCE_NS;
     reviewClock();
-    state.isDegraded = isExcluded || state.isLeaderLost || isClockMarginExcessive;
+    state.isDraining = isExcluded || isClockMarginExcessive;
+    state.isDegraded = state.isDraining || state.isLeaderLost;
     Spool spool = state.spool;
     long arrivalLagNs = 0;
     if (spool != null) {
       long marketTimeNs = node.marketClock().getTimeNs();
       arrivalLagNs = arrivals.takeLagNs(spool, marketTimeNs);
       skipOverdueStripes(spool, marketTimeNs);
+      state.progress = state.progress.advanceTo(spool, leader.getTerm());
     }
     String slowParent = spool == null ? "" : findSlowParent(spool);
     RelayReportEncoder report =

@@ -10,6 +10,8 @@ import org.bilbrook.protocol.sbe.feed.CiphertextEncoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatEncoder;
 import org.bilbrook.protocol.sbe.feed.KeyEncoder;
 import org.bilbrook.protocol.sbe.feed.ProgressDecoder;
+import org.bilbrook.protocol.sbe.feed.ServerStatusEncoder;
+import org.bilbrook.protocol.sbe.feed.StandbyDecoder;
 import org.bilbrook.server.node.release.ByteRateLimit;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.time.MarketClock;
@@ -29,6 +31,8 @@ final class WorkerContext {
   final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
   final CiphertextEncoder ciphertextEncoder = new CiphertextEncoder();
   final ProgressDecoder progressDecoder = new ProgressDecoder();
+  final ServerStatusEncoder statusEncoder = new ServerStatusEncoder();
+  final StandbyDecoder standbyDecoder = new StandbyDecoder();
   final Probe probe = new Probe();
   final MessageSeal seal = new MessageSeal();
 

@@ -16,7 +16,6 @@ import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -327,7 +326,6 @@ class CutOffRelayTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-live-end-on-trailing-relay.md")
   void startsAtLiveEndOnRelayThatTrailsLeader() {
     tree.simulation.partitionHosts("relay-2", "participant-0");
     tree.simulation.setDelay("replica-1", "relay-1", 1500 * MILLISECOND_NS, 0);
@@ -342,7 +340,6 @@ class CutOffRelayTest {
 
   /** relay-1 falls behind the leader by 0.5 s a second, and relay-2 trails by only 50 ms. */
   @Test
-  @ExpectedFailure("journal/bug-feed-stays-on-slower-relay.md")
   void leavesSlowRelayThatFallsBehind(@TempDir Path directory) throws IOException {
     RecordingParticipant participant = startTreeWithSlowBackup(directory, 50);
 
@@ -357,7 +354,6 @@ class CutOffRelayTest {
 
   /** relay-2 trails the leader by 4 s, and relay-3 is healthy. */
   @Test
-  @ExpectedFailure("journal/bug-move-waits-for-slow-relay.md")
   void movesToHealthyRelayWhileSlowOneLacksBatch(@TempDir Path directory) throws IOException {
     tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(3, 1));
     tree.addLiveParticipants(1);

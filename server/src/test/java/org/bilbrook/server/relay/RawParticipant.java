@@ -26,6 +26,9 @@ import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.ProgressEncoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
 import org.bilbrook.protocol.sbe.feed.SealedDecoder;
+import org.bilbrook.protocol.sbe.feed.ServerStatusDecoder;
+import org.bilbrook.protocol.sbe.feed.StandbyEncoder;
+import org.bilbrook.protocol.sbe.feed.StartSessionEncoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.protocol.sbe.feed.SubscribeEncoder;
 import org.bilbrook.transport.Connection;
@@ -42,6 +45,8 @@ final class RawParticipant {
     final List<Status> statuses = new ArrayList<>();
     final byte[] ticket = new byte[AttachEncoder.ticketLength()];
     int dataPort;
+    int serverStatusCount;
+    int returnRequestCount;
     boolean isClosed;
 
     Link control = this;
@@ -57,6 +62,24 @@ final class RawParticipant {
     Link logOn() {
       codec.sendMessage(
           connection::send, codec.encodeLogon(credentials.firm(), credentials.token()));
+      return this;
+    }
+
+    Link logOnAsStandby() {
+      codec.sendMessage(
+          connection::send, codec.encodeLogon(credentials.firm(), credentials.token(), true));
+      return this;
+    }
+
+    Link startSession() {
+      codec.sendMessage(connection::send, codec.startMessage(new StartSessionEncoder()));
+      return this;
+    }
+
+    Link sendStandby(boolean isPreferred) {
+      codec.sendMessage(
+          connection::send,
+          codec.startMessage(new StandbyEncoder()).isPreferred((short) (isPreferred ? 1 : 0)));
       return this;
     }
 
@@ -130,6 +153,10 @@ final class RawParticipant {
             ciphertexts.put(
                 codec.wrapDecoder(new CiphertextDecoder()).batchNumber(),
                 Arrays.copyOfRange(message, codec.getBodyOffset(), length));
+        case ServerStatusDecoder.TEMPLATE_ID -> {
+          serverStatusCount++;
+          returnRequestCount += codec.wrapDecoder(new ServerStatusDecoder()).isReturnRequested();
+        }
         case RejectDecoder.TEMPLATE_ID ->
             statuses.add(codec.wrapDecoder(new RejectDecoder()).status());
         default -> codec.wrapDecoder(new LocateReplyDecoder());

@@ -18,7 +18,6 @@ import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.ForwardingNetwork;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -42,13 +41,16 @@ class SlowLogonTest {
   private long queueEmptyTimeNs;
 
   @BeforeEach
-  void failFirstRelay(@TempDir Path directory) throws IOException {
+  void startParticipants(@TempDir Path directory) throws IOException {
     tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(2, 1));
     tree.simulation.setTickNs(500_000);
     for (int count = 0; count < PARTICIPANT_COUNT; count++) {
       addParticipant();
     }
     tree.awaitLive();
+  }
+
+  private void failFirstRelay() {
     tree.killNode("relay-1");
     // The clients notice, but relay-2 has read no logon yet.
     tree.simulation.runUntil(
@@ -58,6 +60,7 @@ class SlowLogonTest {
 
   @Test
   void wastesNoHandshake() {
+    failFirstRelay();
     long durationNs = measureMoveDurationNs();
 
     assertEquals(PARTICIPANT_COUNT, handshakes.size(), "handshakes within " + durationNs + " ns");
@@ -65,27 +68,38 @@ class SlowLogonTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-relay-return-under-load.md")
-  void movesWithinOneSecond() {
-    long durationNs = measureMoveDurationNs();
+  void movesWithoutHandshakeOnceStandbysAreOpen() {
+    tree.simulation.runFor(SECOND_NS + PARTICIPANT_COUNT * HANDSHAKE_NS);
+    assertEquals(PARTICIPANT_COUNT, handshakes.size());
+    assertEquals(0, tree.firstWorkerByRelay.get("relay-2").getStatus().participantCount());
 
-    assertTrue(durationNs < SECOND_NS + TOLERANCE_NS, "durationNs " + durationNs);
+    tree.killNode("relay-1");
+    tree.simulation.runFor(TOLERANCE_NS);
+
+    for (RecordingParticipant participant : tree.participants) {
+      assertEquals("relay-2", participant.client.getRelayName());
+      assertEquals(FeedState.LIVE, participant.client.getState());
+    }
+    assertEquals(PARTICIPANT_COUNT, handshakes.size());
   }
 
   @Test
-  void takesOtherRelayThatAnswersFirstAndClosesOverdueAttempt() {
+  void takesOtherRelayThatAnswersFirstAndKeepsOverdueAttemptAsStandby() {
+    failFirstRelay();
     tree.setPaused("relay-2", true);
     tree.simulation.runFor(SECOND_NS / 2);
     tree.startRelay("relay-1");
 
     assertTrue(measureMoveDurationNs() < SECOND_NS);
-    assertTrue(handshakes.stream().allMatch(Connection::isClosed));
+    assertEquals(PARTICIPANT_COUNT, handshakes.size());
+    assertTrue(handshakes.stream().noneMatch(Connection::isClosed));
     tree.runBatches(10);
     tree.assertPromisesHold();
   }
 
   @Test
   void takesOverdueAttemptThatAnswersDuringNextOne() {
+    failFirstRelay();
     tree.simulation.runFor(SECOND_NS / 2);
     tree.startRelay("relay-1");
     tree.setPaused("relay-1", true);

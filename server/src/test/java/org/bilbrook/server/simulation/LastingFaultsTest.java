@@ -86,7 +86,6 @@ class LastingFaultsTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-client-stays-on-faulty-link.md")
   void participantLeavesRelayWithDelayedLink() {
     ScriptedRun run = startRun();
     ParticipantHost participant = run.cluster.participants.getFirst();

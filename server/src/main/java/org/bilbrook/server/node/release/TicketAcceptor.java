@@ -42,6 +42,11 @@ public final class TicketAcceptor {
     return ticket;
   }
 
+  /** Makes {@code ticket} void, unless it has been used. */
+  public void revokeTicket(byte[] ticket) {
+    claimsByTicket.remove(ByteBuffer.wrap(ticket));
+  }
+
   /** Closes connections that have presented no ticket in time, and discards void tickets. */
   public void closeExpired(long nowNs) {
     logonTimer.closeExpired(nowNs);

@@ -1,0 +1,37 @@
+# One endpoint selector
+
+## Problem
+
+The choice of a server was written four times: for gateways and participants, in Java and Python. Each inferred a server's health from timeouts and flags
+on one connection. Six open bugs of the feed came from that, and three of them were regressions of fixes for others. A relay's failure also cost one TLS
+handshake for each of its participants, just when the surviving relay was busiest.
+
+## Design
+
+`EndpointSelector` has no I/O. It keeps two authenticated connections, ranks their servers, and switches only to a strictly better one. Java and Python
+run one file of vectors, whose expected actions were written from the rules and not recorded from the code.
+
+| Question | Options | Choice |
+|---|---|---|
+| When is a server behind? | The difference of two positions; the time to reach a position that the other reported | The time. Reports are up to 250 ms apart, and after a client's pause they arrive together, so a difference needs corrections for both. The time also orders terms |
+| How long? | 250 ms; 500 ms | 500 ms. Smaller lags are the leader's to judge, since only it knows whether the other relays have room |
+| What is a standby on the relay? | A session without a subscription; a control connection without a session | The connection. A session has a data socket, 20 heartbeats and 10 probes a second. The connection has four statuses of 42 bytes, and one keepalive |
+| Which standby? | The next in the list; rendezvous hashing of firm and node | Hashing. The firms of one edge may share one list, and would all move to one neighbour |
+| Does an advertised list replace the credentials? | Yes; only the previous advertised list | Only that. Behind a proxy, the advertised addresses are unreachable |
+| When to return? | A client's timer; the server's request | The request, at most 100 a second for each worker, and not within 10 s of a switch |
+
+Only a planned switch overlaps the two sessions, for a drain or a return. The new one first measures its path for 240 ms, so that no batch is late.
+Any other switch is immediate. Python now resumes TLS sessions, as Java already did.
+
+## Wrong guesses
+
+- **Comparing the servers is enough.** It cannot see the path to the client. A relay 20 ms away reports the same position as a near one, so a
+  `ServerStatus` also has its send time, and four samples of each path are compared. Nor can it see a path that carries less than the feed, which
+  [happened between real hosts](many-machines.md). `LagGrowth` keeps that one rule of `RelayMove`, in Java only.
+- **A slow path is the other relay's fault.** If the client's own link is full, marking that relay only moves the client on to the next of 80.
+  After a failed switch it therefore ignores drains for 30 s.
+- The first version treated a failover as a planned switch, and so waited 240 ms. Three existing tests of late batches caught it.
+
+## Cost
+
+A relay holds twice the TLS connections. A cluster with one node of a role has no standby. A starting client still waits up to 5 s for a silent first endpoint.

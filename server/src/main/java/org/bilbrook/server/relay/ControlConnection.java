@@ -1,0 +1,174 @@
+package org.bilbrook.server.relay;
+
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.EndpointsEncoder;
+import org.bilbrook.protocol.sbe.feed.ServerStatusEncoder;
+import org.bilbrook.protocol.sbe.feed.StandbyDecoder;
+import org.bilbrook.protocol.sbe.feed.StartSessionDecoder;
+import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.FirmRole;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authenticated connection of a participant, which carries one session at a time. Without one it
+ * is a standby, and costs only its {@code ServerStatus} messages.
+ */
+final class ControlConnection implements ConnectionHandler {
+  static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /**
+   * A standby's timeout of 5 s is counted in statuses, so that this relay's pause does not count.
+   */
+  private static final int MAX_UNANSWERED_STATUS_COUNT = 20;
+
+  /** A client sends about 10 messages a second; far more would take time from other firms' keys. */
+  private static final int MAX_MESSAGE_COUNT_PER_SECOND = 500;
+
+  /** Keeps a client that ignores requests from using up those of others. */
+  private static final long RETURN_REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Well below the difference at which a client prefers another path. */
+  private static final long MAX_CLOCK_BOUND_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  final Connection connection;
+  Firm firm;
+  @Nullable ParticipantSession session;
+  long nextStatusTimeNs;
+
+  private final WorkerContext context;
+  private final ControlConnections owner;
+  private String endpoints;
+  private boolean isPreferred;
+  private long nextReturnRequestTimeNs;
+  private int unansweredStatusCount;
+  private long ratePeriodStartNs;
+  private int periodMessageCount;
+
+  ControlConnection(
+      WorkerContext context, ControlConnections owner, Connection connection, Firm firm) {
+    this.context = context;
+    this.owner = owner;
+    this.connection = connection;
+    this.firm = firm;
+    endpoints = owner.getEndpoints(firm);
+    ratePeriodStartNs = context.node.getMonotonicTimeNs();
+    nextReturnRequestTimeNs = ratePeriodStartNs;
+  }
+
+  /** Sends a {@code ServerStatus}, after the endpoints if they have changed. */
+  void sendStatus(long nowNs) {
+    nextStatusTimeNs = nowNs + STATUS_INTERVAL_NS;
+    if (session == null && ++unansweredStatusCount > MAX_UNANSWERED_STATUS_COUNT) {
+      connection.close("no Standby message during " + MAX_UNANSWERED_STATUS_COUNT + " statuses");
+    }
+    FeedCodec codec = context.codec;
+    String current = owner.getEndpoints(firm);
+    if (!current.equals(endpoints)
+        && codec.sendMessage(
+            connection::send, codec.startMessage(new EndpointsEncoder()).endpoints(current))) {
+      endpoints = current;
+    }
+    boolean isReturnRequested =
+        session == null
+            && isPreferred
+            && nowNs - nextReturnRequestTimeNs >= 0
+            && owner.takeReturnPermit(nowNs);
+    if (isReturnRequested) {
+      nextReturnRequestTimeNs = nowNs + RETURN_REQUEST_INTERVAL_NS;
+    }
+    RelayProgress progress = context.state.progress;
+    ServerStatusEncoder status = codec.startMessage(context.statusEncoder);
+    MarketClock clock = context.node.marketClock();
+    boolean isClockExact =
+        clock.isSynchronized() && !clock.isDoubtful() && clock.getBoundNs() <= MAX_CLOCK_BOUND_NS;
+    status
+        .sendTimeNs(isClockExact ? clock.getTimeNs() : 0)
+        .isReturnRequested((short) (isReturnRequested ? 1 : 0))
+        .progress()
+        .epoch(progress.epoch())
+        .term(progress.term())
+        .positionNs(progress.positionNs())
+        .isDraining((short) (context.state.isDraining ? 1 : 0));
+    codec.sendMessage(connection::send, status);
+    connection.flush();
+  }
+
+  /** Adopts the firm's entry in {@code registry}, or closes if that no longer permits the feed. */
+  void revalidateFirm(FirmRegistry registry) {
+    Firm current = registry.revalidateFirm(firm);
+    boolean isResultsOnly =
+        session == null ? !firm.hasRole(FirmRole.PARTICIPANT) : session.writer.isResultsOnly();
+    if (current == null
+        || !current.hasRole(isResultsOnly ? FirmRole.RESULTS : FirmRole.PARTICIPANT)) {
+      reject(
+          Status.UNAUTHORIZED,
+          "the credentials of firm " + firm.name() + " have been revoked or replaced");
+    } else if (registry.hasLostCommit()) {
+      reject(Status.UNAVAILABLE, FirmRegistry.LOST_COMMIT_REASON);
+    } else {
+      firm = current;
+      if (session != null) {
+        session.setFirm(current);
+      }
+    }
+  }
+
+  @Override
+  public void onMessage(
+      Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    limitMessageRate(receiveTimeNs);
+    unansweredStatusCount = 0;
+    FeedCodec codec = context.codec;
+    try {
+      int templateId = codec.readHeader(buffer, offset, length);
+      if (templateId == StandbyDecoder.TEMPLATE_ID) {
+        isPreferred = codec.wrapDecoder(context.standbyDecoder).isPreferred() != 0;
+        owner.stopSession(this);
+      } else if (session != null) {
+        session.onMessage(templateId, receiveTimeNs);
+      } else {
+        codec.wrapDecoder(new StartSessionDecoder());
+        owner.startSession(this);
+      }
+    } catch (FormatException e) {
+      reject(Status.MALFORMED, String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public void onOversizedMessage(Connection source, String reason) {
+    reject(Status.MALFORMED, reason);
+  }
+
+  @Override
+  public void onClosed(Connection closed, String reason) {
+    owner.removeConnection(this, reason);
+  }
+
+  private void reject(Status status, String reason) {
+    if (session == null) {
+      FirmAcceptor.rejectConnection(connection, status, reason);
+    } else {
+      session.writer.rejectSession(status, reason);
+    }
+  }
+
+  private void limitMessageRate(long nowNs) {
+    if (nowNs - ratePeriodStartNs > TimeUnit.SECONDS.toNanos(1)) {
+      ratePeriodStartNs = nowNs;
+      periodMessageCount = 0;
+    }
+    if (++periodMessageCount > MAX_MESSAGE_COUNT_PER_SECOND) {
+      throw new FormatException(
+          "more than " + MAX_MESSAGE_COUNT_PER_SECOND + " messages in one second");
+    }
+  }
+}
