@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.time.MarketClock;
 import org.jspecify.annotations.Nullable;
 
 /** Finds released batches for one participant: in the spool, or else through the fetch thread. */
@@ -18,7 +19,8 @@ final class BatchReader {
 
   private final Spool spool;
   private final BatchFetcher fetcher;
-  private final long logonMarketTimeNs;
+  private final MarketClock clock;
+  private final long logonTimeNs;
   private @Nullable Fetch fetch;
   private ArrayDeque<SpoolEntry> history = new ArrayDeque<>();
   private @Nullable FetchResult failure;
@@ -26,10 +28,12 @@ final class BatchReader {
   private long waitStartNs;
   private long retryTimeNs;
 
-  BatchReader(Spool spool, BatchFetcher fetcher, long logonMarketTimeNs) {
+  /** {@code logonTimeNs} is monotonic, since the relay may have no market time yet. */
+  BatchReader(Spool spool, BatchFetcher fetcher, MarketClock clock, long logonTimeNs) {
     this.spool = spool;
     this.fetcher = fetcher;
-    this.logonMarketTimeNs = logonMarketTimeNs;
+    this.clock = clock;
+    this.logonTimeNs = logonTimeNs;
   }
 
   /** Returns the released batch, or null while it is being fetched or after a failure. */
@@ -60,7 +64,12 @@ final class BatchReader {
    * Returns whether a release position of {@code leaderTimeNs} covers all that preceded the logon.
    */
   boolean isEndConfirmed(long leaderTimeNs) {
-    return leaderTimeNs - logonMarketTimeNs > END_CONFIRMATION_NS;
+    return followsLogon(leaderTimeNs - END_CONFIRMATION_NS);
+  }
+
+  /** Returns false while the relay has no market time to compare {@code marketTimeNs} with. */
+  boolean followsLogon(long marketTimeNs) {
+    return clock.isSynchronized() && marketTimeNs >= clock.toMarketTimeNs(logonTimeNs);
   }
 
   /** Returns the heap memory of the fetched batches that have not been read. */

@@ -64,7 +64,7 @@ final class FeedStream {
     this.path = path;
     this.firmId = firmId;
     logonTimeNs = context.node.getMonotonicTimeNs();
-    reader = new BatchReader(spool, context.fetcher, context.node.marketClock().getTimeNs());
+    reader = new BatchReader(spool, context.fetcher, context.node.marketClock(), logonTimeNs);
     replayLimit = context.getReplayLimit(firmId);
   }
 
@@ -92,6 +92,11 @@ final class FeedStream {
   /** Returns whether every batch up to {@code releasedBatchNumber} has been sent. */
   boolean isCaughtUp(long releasedBatchNumber) {
     return state == State.STREAMING && nextBatchNumber > releasedBatchNumber;
+  }
+
+  /** Returns whether the relay has the release position of a time after the logon. */
+  boolean hasHeardFromLeader() {
+    return reader.followsLogon(spool.getLeaderTimeNs());
   }
 
   boolean hasBacklog(long releasedBatchNumber) {
@@ -233,7 +238,7 @@ final class FeedStream {
     TreeKeyDecoder lastKey = spool.getKey(spool.getLastKeyBatchNumber());
     long leaderTimeNs =
         Math.max(spool.getLeaderTimeNs(), lastKey == null ? 0 : lastKey.commitTimeNs());
-    if (!clock.isSynchronized() || leaderTimeNs < logonMarketTimeNs) {
+    if (!reader.followsLogon(leaderTimeNs)) {
       if (!clock.isSynchronized() && nowNs - logonTimeNs > MAX_CLOCK_WAIT_NS) {
         writer.rejectSession(
             Status.UNAVAILABLE, "the relay has no market time to confirm the live end");

@@ -26,7 +26,6 @@ final class ParticipantSession {
 
   private final WorkerContext context;
   private final Spool spool;
-  private final long logonTimeNs;
   private Firm firm;
   private long lastReportTimeNs;
   private long reportedLagNs;
@@ -44,8 +43,7 @@ final class ParticipantSession {
     path = new PathCompensation(context.node.settings());
     stream = new FeedStream(context, spool, writer, path, firm.id());
     path.updateCompensation(firm, context.state.zoneDelays);
-    logonTimeNs = context.node.getMonotonicTimeNs();
-    lastReportTimeNs = logonTimeNs;
+    lastReportTimeNs = context.node.getMonotonicTimeNs();
     nextHeartbeatTimeNs = lastReportTimeNs;
   }
 
@@ -91,8 +89,7 @@ final class ParticipantSession {
     }
     writer.setSilent(nowNs - lastReportTimeNs > SILENCE_LIMIT_NS);
     // The leader may have released more than a relay that is cut off from it knows.
-    isLiveEndConfirmed |=
-        spool.getLeaderTimeNs() >= context.node.marketClock().toMarketTimeNs(logonTimeNs);
+    isLiveEndConfirmed |= stream.hasHeardFromLeader();
     writer.sendHeartbeatIfIdle(
         isLiveEndConfirmed && stream.isCaughtUp(spool.getReleasedBatchNumber()),
         stream.getNextBatchNumber());
