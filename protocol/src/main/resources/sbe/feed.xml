@@ -219,6 +219,7 @@
     <field name="isGap" id="5" type="uint8" description="Served before old history"/>
     <field name="releasedBatchNumber" id="6" type="int64" description="The requester's release position"/>
     <field name="releasedHash" id="7" type="int64" description="Its running hash according to the leader; 0 if unknown"/>
+    <field name="releasedTerm" id="8" type="int64" description="The term of that leader"/>
   </sbe:message>
   <sbe:message name="FetchEnd" id="29">
     <field name="nextBatchNumber" id="1" type="int64"/>

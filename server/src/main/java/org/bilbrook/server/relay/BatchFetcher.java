@@ -235,7 +235,10 @@ final class BatchFetcher implements Agent {
     return 2 * (isStalled(link, fetch, nowNs) ? 3 : tier) + (link.getFetch() == null ? 0 : 1);
   }
 
-  /** One replica may lack history because it is being restored, so expiry takes a majority. */
+  /**
+   * A final failure takes a majority: one replica may lack history because it is being restored,
+   * and a minority may not know that a later leader has released more.
+   */
   private FetchResult combineFailures(Fetch fetch) {
     List<FetchResult> results =
         links.stream()
@@ -244,16 +247,13 @@ final class BatchFetcher implements Agent {
             .map(source -> fetch.resultsBySource.get(source.name()))
             .filter(Objects::nonNull)
             .toList();
-    List<FetchResult> expiredResults =
-        results.stream().filter(result -> result.status() == Status.BEFORE_START).toList();
-    if (expiredResults.size() > replicaCount / 2) {
-      return expiredResults.getLast();
+    for (Status status : List.of(Status.BEFORE_START, Status.BEYOND_END)) {
+      List<FetchResult> failures =
+          results.stream().filter(result -> result.status() == status).toList();
+      if (failures.size() > replicaCount / 2) {
+        return failures.getLast();
+      }
     }
-    return results.stream()
-        .filter(result -> result.status() == Status.BEYOND_END)
-        .findFirst()
-        .orElse(
-            FetchResult.createFailure(
-                Status.UNAVAILABLE, "no replica can supply this position now"));
+    return FetchResult.createFailure(Status.UNAVAILABLE, "no replica can supply this position now");
   }
 }

@@ -32,6 +32,9 @@ final class Fetch {
   /** The market time at which the leader had released no later batch. */
   final long leaderTimeNs;
 
+  /** The term of that leader. */
+  final long leaderTerm;
+
   /** Whether the batches go into the spool for all readers, instead of into {@link #entries}. */
   final boolean isGap;
 
@@ -56,6 +59,7 @@ final class Fetch {
     this.spool = spool;
     this.batchNumber = batchNumber;
     this.sequence = sequence;
+    leaderTerm = spool.getLeaderTerm();
     leaderTimeNs = spool.getLeaderTimeNs();
     reference = spool.getReleasePosition();
     releasedBatchNumber = reference.batchNumber();

@@ -91,6 +91,7 @@ final class FetchLink implements ConnectionHandler {
         .sequence(request.sequence)
         .releasedBatchNumber(request.reference.batchNumber())
         .releasedHash(request.reference.hash())
+        .releasedTerm(request.leaderTerm)
         .isGap((short) (request.isGap ? 1 : 0));
     codec.sendMessage(link::send, message);
     link.restartIdleTimer();

@@ -61,6 +61,7 @@ final class Spool {
   private boolean isDiscarded;
   private volatile long leaderBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private volatile long leaderTimeNs;
+  private volatile long leaderTerm;
   private volatile long lastKeyBatchNumber;
   private volatile long lastCiphertextBatchNumber;
   private volatile long lastAbandonedBatchNumber;
@@ -165,10 +166,15 @@ final class Spool {
   }
 
   /** Records the leader's release position as of the market time {@code timeNs}. */
-  void setLeaderReleasePosition(long batchNumber, long hash, long timeNs) {
+  void setLeaderReleasePosition(long batchNumber, long hash, long timeNs, long term) {
     advanceReleased(batchNumber, hash);
     leaderBatchNumber = batchNumber;
     leaderTimeNs = timeNs;
+    leaderTerm = term;
+  }
+
+  long getLeaderTerm() {
+    return leaderTerm;
   }
 
   long getLeaderBatchNumber() {

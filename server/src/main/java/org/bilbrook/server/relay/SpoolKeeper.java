@@ -100,7 +100,7 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
   }
 
   @Override
-  public FetchResult locateSequence(long sequence, long lastBatchNumber) {
+  public FetchResult locateSequence(long sequence, long lastBatchNumber, long releasedTerm) {
     return FetchResult.createFailure(Status.UNAVAILABLE, "only replicas locate sequence numbers");
   }
 

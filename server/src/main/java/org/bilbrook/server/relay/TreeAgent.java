@@ -259,7 +259,10 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     Spool spool = state.spool;
     if (spool != null && heartbeat.releasedBatchNumber() != FeedCodec.UNKNOWN_BATCH_NUMBER) {
       spool.setLeaderReleasePosition(
-          heartbeat.releasedBatchNumber(), heartbeat.releasedHash(), heartbeat.timeNs());
+          heartbeat.releasedBatchNumber(),
+          heartbeat.releasedHash(),
+          heartbeat.timeNs(),
+          heartbeat.term());
     }
     return true;
   }

@@ -103,7 +103,7 @@ final class SimulatedTree {
       CommittedLog.Copy copy = log.new Copy();
       SimulatedNetwork network = (SimulatedNetwork) node.network();
       network.addAgent(distributor.createReleaseAgent());
-      network.addAgent(distributor.createFetchAgent(node, new BatchArchive(copy)));
+      network.addAgent(distributor.createFetchAgent(node, new BatchArchive(copy), () -> term));
       network.addAgent(distributor);
       distributors.add(distributor);
       logCopies.add(copy);

@@ -190,7 +190,9 @@ public final class TreeBenchmark {
     TreeNode fetchNode = createNode(replica);
     var archive = new BatchArchive(new SyntheticLog(load.batchLength(), () -> committedCount));
     threads.startThread(
-        fetchNode.network(), IdlePolicy.BLOCKING, distributor.createFetchAgent(fetchNode, archive));
+        fetchNode.network(),
+        IdlePolicy.BLOCKING,
+        distributor.createFetchAgent(fetchNode, archive, () -> 1));
     return distributor;
   }
 

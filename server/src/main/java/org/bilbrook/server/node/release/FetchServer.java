@@ -30,8 +30,12 @@ public final class FetchServer implements Agent {
     /** Returns why {@link #sendBatch} returned 0. */
     FetchResult explainMissingBatch(long batchNumber);
 
-    /** Finds the batch of {@code sequence}, as if the log ended with {@code lastBatchNumber}. */
-    FetchResult locateSequence(long sequence, long lastBatchNumber);
+    /**
+     * Finds the batch of {@code sequence}, as if the log ended with {@code lastBatchNumber}.
+     *
+     * @param releasedTerm the term of the leader that has reported {@code lastBatchNumber}
+     */
+    FetchResult locateSequence(long sequence, long lastBatchNumber, long releasedTerm);
   }
 
   /** Other reads of old history, which alternate with the relays' and share their rate limit. */
@@ -113,6 +117,7 @@ public final class FetchServer implements Agent {
     private long nextBatchNumber;
     private long lastBatchNumber;
     private long sequence;
+    private long releasedTerm;
     private ReleasePosition released = ReleasePosition.UNKNOWN;
     private int replyLength;
 
@@ -133,6 +138,7 @@ public final class FetchServer implements Agent {
       lastBatchNumber = request.lastBatchNumber();
       sequence = request.sequence();
       released = new ReleasePosition(request.releasedBatchNumber(), request.releasedHash());
+      releasedTerm = request.releasedTerm();
       replyLength = 0;
       (request.isGap() != 0 ? gapRequesters : historyRequesters).addLast(this);
     }
@@ -147,7 +153,7 @@ public final class FetchServer implements Agent {
       } else if (nextBatchNumber == 0) {
         // A search on disk costs about as much as a turn.
         rateLimit.chargeBytes(MAX_QUEUED_BYTES, node.getMonotonicTimeNs());
-        endRequest(source.locateSequence(sequence, lastBatchNumber));
+        endRequest(source.locateSequence(sequence, lastBatchNumber, releasedTerm));
       }
       int turnEndLength = replyLength + MAX_QUEUED_BYTES;
       long turnEndTimeNs = node.getMonotonicTimeNs() + MAX_TURN_DURATION_NS;

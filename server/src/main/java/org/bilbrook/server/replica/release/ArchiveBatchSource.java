@@ -31,6 +31,7 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
 
   private final BatchArchive archive;
   private final LongSupplier epoch;
+  private final LongSupplier term;
   private final BatchEncryptor encryptor;
   private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
   private final TreeKeyEncoder key = new FeedCodec().startMessage(new TreeKeyEncoder());
@@ -45,9 +46,11 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   private long lastReadEpoch;
   private long lastMismatchBatchNumber;
 
-  ArchiveBatchSource(BatchArchive archive, LongSupplier epoch, RandomGenerator random) {
+  ArchiveBatchSource(
+      BatchArchive archive, LongSupplier epoch, LongSupplier term, RandomGenerator random) {
     this.archive = archive;
     this.epoch = epoch;
+    this.term = term;
     confirmedPrefix = new ConfirmedPrefix(archive);
     encryptor = new BatchEncryptor(random);
   }
@@ -88,8 +91,11 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   }
 
   @Override
-  public FetchResult locateSequence(long sequence, long lastBatchNumber) {
-    return runSearch(() -> searchSequence(sequence, lastBatchNumber));
+  public FetchResult locateSequence(long sequence, long lastBatchNumber, long releasedTerm) {
+    FetchResult result = runSearch(() -> searchSequence(sequence, lastBatchNumber));
+    return result.status() == Status.BEYOND_END && term.getAsLong() > releasedTerm
+        ? FetchResult.createFailure(Status.UNAVAILABLE, "term " + releasedTerm + " has ended")
+        : result;
   }
 
   private @Nullable BatchView readBatch(long batchNumber) {

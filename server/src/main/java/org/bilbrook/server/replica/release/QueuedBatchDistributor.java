@@ -2,6 +2,7 @@ package org.bilbrook.server.replica.release;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
@@ -76,12 +77,15 @@ public final class QueuedBatchDistributor implements BatchDistributor {
 
   /**
    * Returns the agent that serves {@code archive} to relays, on the thread of {@code fetchNode}.
+   *
+   * @param logTerm the highest term that this replica knows
    */
-  public FetchServer createFetchAgent(TreeNode fetchNode, BatchArchive archive) {
+  public FetchServer createFetchAgent(
+      TreeNode fetchNode, BatchArchive archive, LongSupplier logTerm) {
     return new FetchServer(
         fetchNode,
         fetchNode.config().ports().getReplayPort(),
-        new ArchiveBatchSource(archive, () -> epoch, fetchNode.random()));
+        new ArchiveBatchSource(archive, () -> epoch, logTerm, fetchNode.random()));
   }
 
   /** Returns the agent that must run on the thread of the network given to the constructor. */

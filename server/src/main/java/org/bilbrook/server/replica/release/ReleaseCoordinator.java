@@ -223,12 +223,14 @@ final class ReleaseCoordinator {
   }
 
   private void sendHeartbeat() {
+    // After a pause of this thread, relays have released what is still pending here.
+    long pendingTimeNs = pendingReleases.isEmpty() ? Long.MAX_VALUE : pendingReleases.peekLong();
     var heartbeat = codec.startMessage(new TreeHeartbeatEncoder());
     heartbeat
         .epoch(epoch)
         .term(term)
         .heartbeatIndex(++heartbeatIndex)
-        .timeNs(marketClock.getTimeNs())
+        .timeNs(Math.min(marketClock.getTimeNs(), pendingTimeNs))
         .releasedBatchNumber(publishedBatchNumber)
         .releasedHash(releasedHash)
         .leader(node.config().name())

@@ -25,7 +25,8 @@ public final class ReleaseService {
     var archive = new BatchArchive(log.openReader());
     context.closeOnShutdown(archive);
     TreeNode fetchNode = TreeNode.create(context);
-    FetchServer fetchServer = distributor.createFetchAgent(fetchNode, archive);
+    FetchServer fetchServer =
+        distributor.createFetchAgent(fetchNode, archive, () -> log.getStatus().term());
     LogReader outcomeReader = log.openReader();
     context.closeOnShutdown(outcomeReader);
     fetchServer.setSharedTask(
