@@ -207,6 +207,10 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
       return 1;
     }
     if (handshakeState == HandshakeState.NOT_STARTED) {
+      if (!listener.acceptor().admitConnection(InetSocketAddress.createUnresolved(host, 0))) {
+        close("Connection reset");
+        return 1;
+      }
       handshakeState = HandshakeState.RUNNING;
       network
           .getCpuAccount()

@@ -375,6 +375,27 @@ class NioNetworkTest {
   }
 
   @Test
+  void resetsConnectionThatAcceptorDoesNotAdmitWithoutHandshake() {
+    var acceptor =
+        new Acceptor() {
+          @Override
+          public ConnectionHandler accept(Connection connection) {
+            return server;
+          }
+
+          @Override
+          public boolean admitConnection(InetSocketAddress remoteAddress) {
+            return false;
+          }
+        };
+    network.connect(network.listen(ANY_PORT, SERVER, acceptor).getLocalAddress(), CLIENT, client);
+    waitUntil(() -> !client.closeReasons.isEmpty() || !client.connections.isEmpty());
+
+    assertEquals(List.of(), client.connections);
+    assertEquals(List.of(), server.connections);
+  }
+
+  @Test
   void floodFromOneAddressDoesNotCloseHandshakeOfAnother() throws IOException {
     var steps = new ArrayDeque<Runnable>();
     replaceNetwork(

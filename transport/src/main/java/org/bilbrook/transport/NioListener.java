@@ -148,6 +148,12 @@ final class NioListener implements Listener {
   private void startConnection(SocketChannel accepted) {
     try {
       var remoteAddress = (InetSocketAddress) accepted.getRemoteAddress();
+      if (!acceptor.admitConnection(remoteAddress)) {
+        // A reset leaves no socket in TIME_WAIT.
+        accepted.setOption(StandardSocketOptions.SO_LINGER, 0);
+        accepted.close();
+        return;
+      }
       var connection = new NioConnection(network, accepted, remoteAddress, security, acceptor);
       connection.startSession();
       limitHandshakes();

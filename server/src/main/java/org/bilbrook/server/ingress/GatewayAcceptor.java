@@ -2,6 +2,7 @@ package org.bilbrook.server.ingress;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -33,6 +34,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final SequencedMap<Connection, Long> anonymousSinceNs = new LinkedHashMap<>();
   private final Int2ObjectHashMap<GatewayLimits> limitsByGatewayId = new Int2ObjectHashMap<>();
 
+  private final ConnectionBudget budget = new ConnectionBudget();
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private final Supplier<FirmRegistry> registry;
   private final ReceiptIssuer receipts;
@@ -103,6 +105,17 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       String reason = "no logon within " + LOGON_TIMEOUT_SECONDS + " s";
       rejectConnection(oldest.getKey(), DisconnectCode.TIMEOUT, reason);
     }
+  }
+
+  @Override
+  public boolean admitConnection(InetSocketAddress remoteAddress) {
+    long nowNs = clock.nanoTime();
+    boolean isAdmitted = budget.admitConnection(remoteAddress, nowNs);
+    if (!isAdmitted) {
+      String reason = "too many connections of this address have not logged on";
+      monitor.recordDisconnect(remoteAddress, DisconnectCode.THROTTLED, reason, nowNs);
+    }
+    return isAdmitted;
   }
 
   @Override
@@ -229,6 +242,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     }
     anonymousSinceNs.remove(connection);
     endpoints.addConnection(connection, identity.gatewayId());
+    budget.recordLogon(connection.getRemoteAddress(), firm.name(), nowNs);
     return firm;
   }
 
@@ -250,6 +264,9 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
 
   private void rejectConnection(Connection connection, DisconnectCode code, String reason) {
     anonymousSinceNs.remove(connection);
+    if (code == DisconnectCode.UNAVAILABLE) {
+      budget.refundConnection(connection.getRemoteAddress(), clock.nanoTime());
+    }
     monitor.recordDisconnect(connection.getRemoteAddress(), code, reason, clock.nanoTime());
     replies.sendDisconnect(connection, code, reason);
   }

@@ -5,8 +5,10 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -60,7 +62,7 @@ final class MisbehavingConnection {
 
   /** Connects to {@code endpoint}, misbehaves, and returns a description of the response. */
   String runConnection(Endpoint endpoint, SSLSocketFactory tlsFactory) {
-    try (var socket = new Socket(endpoint.host(), endpoint.port())) {
+    try (var socket = new Socket(endpoint.host(), endpoint.port(), getSourceAddress(), 0)) {
       socket.setSoTimeout(RESPONSE_TIMEOUT_MS);
       socket.setTcpNoDelay(true);
       if (kind == Kind.IDLE_TCP) {
@@ -78,6 +80,11 @@ final class MisbehavingConnection {
     } catch (IOException e) {
       return "closed";
     }
+  }
+
+  /** Each misbehaving firm has its own loopback address, as it would have its own host. */
+  private InetAddress getSourceAddress() throws IOException {
+    return InetAddress.getByName("127.0.1." + (1 + List.of(Kind.values()).indexOf(kind)));
   }
 
   private String readResponse(Socket socket) throws IOException {

@@ -84,9 +84,18 @@ public class ImpairedNetwork implements Network {
         realNetwork.listen(
             address,
             security,
-            accepted ->
-                addConnection(accepted.getRemoteAddress(), peers.findConnectorName(accepted))
-                    .adoptConnection(accepted, acceptor));
+            new Acceptor() {
+              @Override
+              public ConnectionHandler accept(Connection accepted) {
+                return addConnection(accepted.getRemoteAddress(), peers.findConnectorName(accepted))
+                    .adoptConnection(accepted, acceptor);
+              }
+
+              @Override
+              public boolean admitConnection(InetSocketAddress remoteAddress) {
+                return acceptor.admitConnection(remoteAddress);
+              }
+            });
     listeners.add(listener);
     return new ImpairedListener(listener);
   }
