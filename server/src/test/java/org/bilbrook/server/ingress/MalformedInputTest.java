@@ -88,7 +88,12 @@ class MalformedInputTest {
   void closesOldestOfTooManyIdleConnectionsAndAcceptsLogon() {
     RawGateway oldest = new RawGateway(fixture);
     fixture.runMilliseconds(1);
-    List<RawGateway> others = Stream.generate(() -> new RawGateway(fixture)).limit(4095).toList();
+    // One host alone would exceed its connection budget.
+    List<RawGateway> others =
+        Stream.iterate(0, index -> index + 1)
+            .limit(4095)
+            .map(index -> new RawGateway(fixture, "raw" + index % 8))
+            .toList();
     fixture.runMilliseconds(2);
     assertFalse(oldest.connection.isClosed());
 

@@ -38,8 +38,12 @@ final class RawGateway implements ConnectionHandler {
   private long echoReceiveTimeNs;
 
   RawGateway(OrderEntryFixture fixture) {
+    this(fixture, "raw");
+  }
+
+  RawGateway(OrderEntryFixture fixture, String host) {
     this.fixture = fixture;
-    network = fixture.simulation.createAnonymousNetwork("raw");
+    network = fixture.simulation.createAnonymousNetwork(host);
     connection = network.connect(OrderEntryFixture.createAddress("ingress0"), Security.PLAIN, this);
   }
 

@@ -1,0 +1,38 @@
+# Limiting the processor time of one address's handshakes
+
+## Problem
+
+A replayed `ClientHello` costs its sender nothing, and the ingress about 1.3 ms. [Round-robin by address](bug-handshake-flood-delays-logons.md) kept other firms' logons moving,
+but the flood could still use every handshake thread. The target is that the other firms' p99 rises by at most 20%.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed rate for each address | Not built: a firm's gateways must all reconnect at once after a failure |
+| Charge only connections that fail | Not built: idle connections fail after 5 s, and honest clients abandon attempts when CPU is short |
+| Name the firm in the `ClientHello` | Not built: it changes every client. It is the only option that separates firms behind one address |
+| **Charge every connection at the accept, and refund a logon twice** | A rejection as `UNAVAILABLE` is refunded too, so an outage spends no budget |
+
+An address from which two firms have logged on has no limit, because a flood would lock out the other firm. Behind a shared proxy, a flood therefore costs what it did before.
+
+## Measured
+
+10,000 orders a second from 16 gateways on 4 CPUs of a very busy host. A script on the same CPUs sent one ingress 1,000 `ClientHello` messages a second from its own address. The runs alternated.
+
+| | Cores of that ingress | The others' p99, ms |
+|---|---|---|
+| No flood | 0.3, 0.3 | 31, 40 |
+| Flood, before | 1.2, 1.1 | 115, 126 |
+| Flood, with the budget | 0.3, 0.4 | 41, 60 |
+
+**The target is not shown.** The rise fell from about 240% to 32 and 49%. Two earlier runs without a flood had 56 and 61 ms, so this host cannot resolve 20%.
+
+A first attempt used `wrong_token_per_second = 400`. Its clients' own handshakes saturated the 4 CPUs, and p99 was 1,100 ms before and 692 ms after.
+The benchmark's misbehaving firms now have their own loopback addresses; on the honest firms' address they would have no limit.
+
+## What remains
+
+- The first 1,024 connections at each worker are not limited, so the low rates of `misbehaving-firms.toml` mostly are not either.
+- An accept and its reset run on the worker's thread, at most 8 in a duty cycle. A faster flood needs a firewall.
+- Relays have no such budget.
