@@ -6,4 +6,4 @@ its participants were 3 s behind when the run timed out.
 **Cause,** inferred from the code and the log. `EdgeMonitor` limits a drained relay to fewer participants than it had, for one minute, even if it had none.
 The slow relay's participants then fit nowhere, so it is not drained.
 
-**Test.** `LastingFaultsTest.participantsLeaveSlowRelayForOneThatHasRecovered` is expected to fail. `SystemSimulationTest` skips seed 3 until this is fixed.
+**Test.** `LastingFaultsTest.participantsLeaveSlowRelayForOneThatHasRecovered` is expected to fail. `SystemSimulationTest` tolerates `no_progress` in seed 3 until this is fixed.

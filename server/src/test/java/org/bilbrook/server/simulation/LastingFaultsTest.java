@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every client must trade while a majority, one ingress and one relay are healthy. */
 class LastingFaultsTest {
@@ -56,10 +57,11 @@ class LastingFaultsTest {
     run.assertPromisesKept();
   }
 
-  @Test
-  void participantsLeaveRelayWithDoubtfulClock() {
+  @ParameterizedTest
+  @ValueSource(longs = {2000, 5000, 10_000})
+  void participantsLeaveRelayWithDoubtfulClock(long bytesPerSecond) {
     ScriptedRun run = startRun();
-    run.simulation.impairLinks("relay-1", listNames(run.cluster.replicas), 0, 10_000);
+    run.simulation.impairLinks("relay-1", listNames(run.cluster.replicas), 0, bytesPerSecond);
     // The relay's clock bound grows by 100 µs a second.
     run.runForMs(12_000);
 

@@ -26,7 +26,9 @@ class SystemSimulationTest {
   /** Each seed holds a whole cluster in memory, so one for each core would exhaust the heap. */
   private static final int MAX_CONCURRENT_SEEDS = 4;
 
-  /** Fails with journal/bug-load-limit-keeps-slow-relay.md, which has a scripted test. */
+  /**
+   * Can lack progress through journal/bug-load-limit-keeps-slow-relay.md, which has its own test.
+   */
   private static final long SLOW_RELAY_SEED = 3;
 
   private static List<ClusterTemplate> templates;
@@ -49,7 +51,6 @@ class SystemSimulationTest {
   private static void assertSeedsPass(long seedCount, boolean hasDefaultSettings) {
     List<String> failures =
         LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
-            .filter(seed -> hasDefaultSettings || seed != SLOW_RELAY_SEED)
             .boxed()
             .gather(
                 Gatherers.mapConcurrent(
@@ -98,9 +99,14 @@ class SystemSimulationTest {
   /** Returns an empty string if the seed passes. */
   private static String describeFailure(long seed, boolean hasDefaultSettings) {
     SystemRun.Result result = runSeed(seed, PlantedBug.NONE, hasDefaultSettings);
-    return result.violations().isEmpty()
+    boolean mayLackProgress = seed == SLOW_RELAY_SEED && !hasDefaultSettings;
+    List<Violation> violations =
+        result.violations().stream()
+            .filter(violation -> !mayLackProgress || !violation.key().equals("no_progress"))
+            .toList();
+    return violations.isEmpty()
         ? ""
         : "-Dsimulation.firstSeed=%d -Dsimulation.seedCount=1: %s%n%s"
-            .formatted(seed, result.violations().getFirst(), result.report());
+            .formatted(seed, violations.getFirst(), result.report());
   }
 }
