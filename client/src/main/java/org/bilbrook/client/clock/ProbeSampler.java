@@ -25,6 +25,7 @@ public final class ProbeSampler {
   private long echoReceiveTimeNs;
 
   private long previousBoundNs;
+  private long readDurationNs;
   private int coveredStepCount;
 
   /** The steps that certainly precede the last probe's reading. */
@@ -104,6 +105,7 @@ public final class ProbeSampler {
         readingNs = timeNs;
       }
     }
+    readDurationNs = minDurationNs;
     // The send delay lengthens the uplink, so this lengthens the downlink by as much.
     long heldNs =
         echoNs == Probe.NO_ECHO
@@ -112,6 +114,11 @@ public final class ProbeSampler {
     return probe
         .set(readingNs, monotonicNs, echoNs, heldNs, frameBoundNs, source.getStepCount())
         .setRawMonotonicNs(rawClock == null ? Probe.NO_RAW_TIME : heldUntilNs);
+  }
+
+  /** Returns how long after its monotonic time the last probe's reading was taken at most. */
+  public long getReadDurationNs() {
+    return readDurationNs;
   }
 
   /**

@@ -115,7 +115,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
       return BACKPRESSURE;
     }
     if (state != GatewayState.LOGGED_ON) {
-      sender.recordBound(settings.clockSource().getBoundNs());
+      sender.recordClock(settings.clockSource());
     }
     if (isFirstUnsent) {
       sender.startLinger();

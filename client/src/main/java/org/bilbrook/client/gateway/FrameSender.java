@@ -4,6 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.ProbeSampler;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.protocol.DatagramCipher;
@@ -129,9 +130,12 @@ final class FrameSender {
     return lingerNs >= intervalNs;
   }
 
-  /** Records the clock's bound for an order that is submitted while no frames are sent. */
-  void recordBound(long boundNs) {
-    bounds.recordBound(boundNs);
+  /** Records the clock's state for an order that is submitted while no frames are sent. */
+  void recordClock(ClockSource source) {
+    bounds.recordBound(source.getBoundNs());
+    long monotonicNs = clock.nanoTime();
+    long readingNs = source.getTimeNs();
+    bounds.recordReading(readingNs, monotonicNs, clock.nanoTime() - monotonicNs);
   }
 
   /** Starts the linger time of an order that has no unsent predecessor. */
@@ -158,6 +162,7 @@ final class FrameSender {
       bounds.recordStep();
     }
     bounds.recordBound(probe.getReportedBoundNs());
+    bounds.recordReading(probe.getReadingNs(), probe.getMonotonicNs(), sampler.getReadDurationNs());
     if (!canUseDatagram()) {
       switchToStream(STREAM_INTERVAL_COUNT * intervalNs, nowNs);
     }

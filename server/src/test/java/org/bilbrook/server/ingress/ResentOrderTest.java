@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
+import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
@@ -34,6 +35,28 @@ class ResentOrderTest {
 
     assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), late.getRefusalReasons());
     assertNoClampedOrder(0);
+  }
+
+  /** No ingress sees a probe of the wrong clock, and its source signals no step. */
+  @ParameterizedTest
+  @ValueSource(longs = {50_000, ClockSource.NO_BOUND})
+  void refusesResentOrdersThatSpanUnsignalledClockStep(long reportedBoundNs) {
+    startTrading(fixture, 2);
+    SimulatedGateway gateway = fixture.gateways.getFirst();
+    gateway.reportedBoundNs = reportedBoundNs;
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(30);
+    gateway.clockErrorNs = -20 * MILLISECOND_NS;
+    long earlyOrder = gateway.submitOrder(0);
+    fixture.runMilliseconds(5);
+    gateway.clockErrorNs = 0;
+    fixture.runUntil(() -> gateway.client.getIngressName().equals("ingress1"));
+    fixture.runMilliseconds(100);
+    long laterOrder = gateway.submitOrder(0);
+    fixture.drainAndVerify();
+
+    assertEquals(RefusalReason.CLOCK_OUT_OF_RANGE, gateway.refusals.get(earlyOrder));
+    assertTrue(gateway.sequencesByGatewaySequence.containsKey(laterOrder));
   }
 
   @Test
