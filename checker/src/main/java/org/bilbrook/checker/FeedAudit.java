@@ -193,6 +193,7 @@ final class FeedAudit {
     Model model = batch.model();
     if (model != null) {
       long deliveryNs = deliveries.getFirstDeliveryNs(batch.batchNumber());
+      windows.startModel(batch.baseTimeNs(), penaltiesNs);
       loadModel(model, deliveryNs == RunDescription.NEVER ? lastOrderTimeNs : deliveryNs);
     }
     if (sample != null) {

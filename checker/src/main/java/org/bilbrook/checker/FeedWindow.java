@@ -28,6 +28,7 @@ final class FeedWindow {
       int endIndex,
       int resultCount,
       long modelVersion,
+      long baseTimeNs,
       @Nullable Model model,
       SpreadStatistics.Completion completion,
       int tableIndex) {}
@@ -110,6 +111,7 @@ final class FeedWindow {
             orderCount,
             batch.getRecordCount() - batch.getOrderCount(),
             batch.getModelVersion(),
+            batch.getBaseTimeNs(),
             batch.hasModel() ? batch.decodeModel() : null,
             completion,
             tableIndex));

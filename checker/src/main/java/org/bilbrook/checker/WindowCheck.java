@@ -15,12 +15,32 @@ final class WindowCheck {
   /** A true time through which the window had closed when the latest order was placed. */
   private long closedThroughNs = Long.MIN_VALUE;
 
+  // The base time of the batch that carries the model in force, and the penalties before it.
+  private long modelBaseTimeNs = Long.MIN_VALUE;
+  private int[] previousPenaltiesNs = {};
+
   WindowCheck(RunDescription run, ViolationLog violations) {
     this.run = run;
     this.periods = new RunPeriods(run);
     this.violations = violations;
     maxWindowNs = run.settings().maxWindowNs();
     gateways = run.gateways().toArray(RunDescription.Gateway[]::new);
+  }
+
+  /** Call it for a batch with a new model, with the previous model's penalties by gateway. */
+  void startModel(long baseTimeNs, int[] penaltiesNs) {
+    modelBaseTimeNs = baseTimeNs;
+    previousPenaltiesNs = penaltiesNs.clone();
+  }
+
+  /**
+   * Returns the penalty that has delayed {@code order}. A pending order whose penalty falls has
+   * waited under the previous one, and its key is raised to the base time of the new model's batch.
+   */
+  private int findAppliedPenaltyNs(SequencedOrder order) {
+    return order.correctedNs + order.penaltyNs == modelBaseTimeNs
+        ? Math.max(order.penaltyNs, previousPenaltiesNs[order.gatewayId])
+        : order.penaltyNs;
   }
 
   void checkOrder(SequencedOrder order) {
@@ -35,7 +55,7 @@ final class WindowCheck {
         maxWindowNs
             + roundTripNs / 2
             + order.reportedBoundNs
-            + order.penaltyNs
+            + findAppliedPenaltyNs(order)
             + run.timeUncertaintyNs();
     if (order.trueTimeNs + limitNs < closedThroughNs) {
       violations.addViolation(

@@ -1,5 +1,7 @@
 package org.bilbrook.checker;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -84,6 +86,7 @@ final class History {
     long sequenceError;
     long modelVersionError;
     @Nullable Model model;
+    @Nullable Long baseTimeNs;
   }
 
   final List<RunDescription.Gateway> gateways =
@@ -260,7 +263,7 @@ final class History {
                   firstSequence,
                   modelVersion + batch.modelVersionError,
                   model == null ? new byte[0] : model.encode(),
-                  batch.releaseTimeNs + hiddenMarketOffsetNs,
+                  requireNonNullElse(batch.baseTimeNs, batch.releaseTimeNs) + hiddenMarketOffsetNs,
                   0,
                   batch.orders.size() - batch.resultCount,
                   batch.resultCount);

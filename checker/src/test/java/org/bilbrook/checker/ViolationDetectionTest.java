@@ -18,6 +18,7 @@ import org.bilbrook.checker.RunDescription.Gateway.Role;
 import org.bilbrook.checker.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test plants one violation in a correct history, and expects exactly that counter. */
@@ -173,6 +174,25 @@ class ViolationDetectionTest {
 
     delayGateway(1, SECOND);
     assertEquals(Map.of(), history.findViolations());
+  }
+
+  /** The order waits under the old penalty, and the new model raises its key to the horizon. */
+  @ParameterizedTest
+  @CsvSource({"12, 0, 0", "4, 0, 1", "12, 1, 1"})
+  void allowsPreviousPenaltyOnlyForKeyAtHorizonOfNewModel(
+      int previousPenaltyMs, int keyOffsetNs, long expectedCount) {
+    history.firstModel =
+        History.createModel(
+            500_000, Map.of(1, History.createEntry(0, 0, previousPenaltyMs * 1_000_000)));
+    history.releaseBatch(history.submitOrder(0, SECOND + 11 * MS));
+    Order delayed = history.submitOrder(1, SECOND);
+    delayed.correctedNs += 11 * MS;
+    delayed.declaredBoundNs += 11_000_000;
+    Batch next = history.releaseBatch(delayed);
+    next.model = History.createModel(500_000, Map.of());
+    next.baseTimeNs = delayed.correctedNs - keyOffsetNs;
+
+    assertEquals(expectedCount, history.findViolations().getOrDefault("late_accepted", 0L));
   }
 
   /** Injects a round trip of 2 ms for one second. */
