@@ -32,6 +32,20 @@ Any other switch is immediate. Python now resumes TLS sessions, as Java already 
   After a failed switch it therefore ignores drains for 30 s.
 - The first version treated a failover as a planned switch, and so waited 240 ms. Three existing tests of late batches caught it.
 
+## Measurements
+
+In the simulation, with a handshake of 100 ms, 20 participants of a killed relay were live again within 200 ms, against 2.05 s before.
+
+On real processes the gain is not shown. All runs had four shared CPUs, a killed edge relay, and over 93% of the deliveries marked late.
+`max_catch_up_ms` ends at a participant's first delivery without that mark, so it mostly measured the host:
+
+| Participants | Before | With the selector |
+|---|---|---|
+| 40, against the parent commit | 1.3, 2.0 and 1.6 s | 5.9, 1.5 and 2.5 s |
+| 200, against 0.3.0 | 2.2, 2.8 and 3.1 s | 15.0, 12.3 and 15.0 s |
+
+The second row is unexplained. In the one pair of runs that was read, 200 and 135 were live one and two seconds after the kill with the selector, and 9 and 200 without. No run broke a promise that could be judged.
+
 ## Cost
 
 A relay holds twice the TLS connections. A cluster with one node of a role has no standby. A starting client still waits up to 5 s for a silent first endpoint.
