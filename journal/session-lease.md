@@ -12,10 +12,26 @@ clients of a silent worker. Ten new cases of `SessionEndTest` failed on that cod
 |---|---|
 | Each worker reports its logons as open, busy or closed. The lease runs only while some responsive worker accepts them | No ingress runs; every ingress is stopping |
 | Only a connection at a responsive worker renews the lease, and its expiry closes the session | The ingress that returns is not the client's |
-| Time in which any worker computes handshakes or gets new connections does not count, up to 4 s | A storm of logons after an outage |
+| A client without a session [renews its lease without TLS](#renewals-without-tls) | A storm of logons after an outage |
 | At half of the lease the gateway is told to move, even while its worker may still reconnect. The logon waits for that worker, and stops the lease | Otherwise a live client would have about 125 ms |
 | A client without a session connects to every node concurrently, in Java and Python | Another ingress's host is unreachable |
 | A reconnection times the TCP connect alone, at 500 ms and without doubling | A silent host returns. A handshake at a busy ingress is no longer abandoned |
+
+## Renewals without TLS
+
+The extension for busy workers was wrong in both directions, as an independent model reviewer pointed out. Any firm's connections delayed a
+dead client's end by 4 s, and a live client whose handshake waited for over 5 s still got one. The service could not tell whose
+handshake was waiting, but only because the client had not said so. A client without a session now sends a `LeaseRenewal` on a plain
+TCP connection, with an HMAC under its token's hash. The extension is deleted. The leader expires a lease only once it has read what the workers
+had sent by then, which their answers to its status messages show.
+
+| Option | Why not |
+|---|---|
+| A datagram | A firm's firewall may drop UDP, and its lease would silently lose the protection |
+| A claim in front of the handshake, valid while that waits | A socket is not read while its handshake is queued, so the client's death would be seen late |
+| The client's address identifies a waiting handshake | Firms can share an address |
+
+An eavesdropper can replay a renewal only to a leader that has not seen its number.
 
 ## Measured
 

@@ -14,6 +14,7 @@ from bilbrook.confirmation import ConfirmationTracker
 from bilbrook.credentials import Credentials
 from bilbrook.gateway_messages import Order, Outcome
 from bilbrook.ingress_connector import IngressConnector, IngressLink, SessionCallbacks
+from bilbrook.lease_renewal import renew_lease
 from bilbrook.outcome_receiver import OutcomeReceiver, OutcomesExpiredError
 from bilbrook.wire import UNOBSERVED_BOUND_NS, Message, Prober, ServiceError, SystemClock
 
@@ -101,6 +102,9 @@ class Gateway:
         self._epoch = 0
         self._link: IngressLink | None = None
         self._sender: asyncio.Task[None] | None = None
+        self._renewer: asyncio.Task[None] | None = None
+        self._renewal_numbers = itertools.count(1)
+        self._has_lease = False
         self._first_unsent_sequence = 0
         self._frame_time_ns = 0
         self._frame_step_count: int | None = None
@@ -236,6 +240,18 @@ class Gateway:
             await self._connector.run_links()
         except Exception as error:
             self._fail_outstanding(error)
+        finally:
+            self._stop_renewals()
+
+    def _stop_renewals(self) -> None:
+        if self._renewer:
+            self._renewer.cancel()
+            self._renewer = None
+
+    def _encode_renewal(self) -> bytes:
+        number = next(self._renewal_numbers)
+        token = self._credentials.token
+        return messages.encode_lease_renewal(token, self._gateway_id, self._instance_id, number)
 
     def _encode_logon(self) -> bytes:
         return messages.encode_logon(
@@ -263,6 +279,8 @@ class Gateway:
             return
         next_sequence, first_unconfirmed_sequence, epoch = message.unpack_fields("qqq")
         self._accept_logon(next_sequence, first_unconfirmed_sequence, epoch)
+        (self._has_lease,) = message.unpack_fields("44x?")
+        self._stop_renewals()
         self._receiver.start_session(link.connection, first_unconfirmed_sequence)
         self._first_unsent_sequence = next_sequence
         self._link = link
@@ -298,6 +316,9 @@ class Gateway:
         if self._sender:
             self._sender.cancel()
             self._sender = None
+            if self._has_lease:
+                renewals = renew_lease(self._credentials.ingresses, self._encode_renewal)
+                self._renewer = asyncio.create_task(renewals)
 
     def _send_frame(self, link: IngressLink) -> None:
         sequences = range(self._first_unsent_sequence, self._next_sequence)

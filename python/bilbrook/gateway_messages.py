@@ -1,5 +1,7 @@
 """The messages of the gateway protocol."""
 
+import hashlib
+import hmac
 import struct
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -10,7 +12,7 @@ from bilbrook.wire import PROBE_FORMAT, ServiceError, encode_message, encode_tex
 
 SCHEMA_ID = 2
 SCHEMA_VERSION = 3
-LOGON, FRAME, STANDBY, STANDBY_ECHO = 1, 2, 3, 9
+LOGON, FRAME, STANDBY, LEASE_RENEWAL, STANDBY_ECHO = 1, 2, 3, 5, 9
 LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT, STANDBY_ACCEPTED, MOVE = 10, 11, 12, 13, 14, 15
 RECEIPT = 18
 SESSION_CLOSED = 21
@@ -91,6 +93,12 @@ def _encode_message(template_id: int, block: bytes, data: bytes) -> bytes:
 
 def encode_standby_echo(market_time_ns: int, receive_time_ns: int) -> bytes:
     return _encode_message(STANDBY_ECHO, struct.pack("<qq", market_time_ns, receive_time_ns), b"")
+
+
+def encode_lease_renewal(token: str, gateway_id: int, instance_id: int, number: int) -> bytes:
+    fields = struct.pack("<Hqq", gateway_id, instance_id, number)
+    tag = hmac.digest(hashlib.sha256(token.encode()).digest(), fields, "sha256")
+    return _encode_message(LEASE_RENEWAL, fields + tag, b"")
 
 
 def encode_outcome_request(first_sequence: int, end_sequence: int) -> bytes:

@@ -22,10 +22,10 @@ UNAVAILABLE, FENCED, EVICTED = 5, 4, 8
 class ScriptedConnection:
     """Replaces `Connection`. It never times out, so a failure is always explicit."""
 
-    def __init__(self) -> None:
+    def __init__(self, requests: asyncio.Queue[Message] | None = None) -> None:
         self.is_closed = asyncio.Event()
         self._has_had_session = False
-        self._requests: asyncio.Queue[Message] = asyncio.Queue()
+        self._requests = requests or asyncio.Queue[Message]()
         self._replies: asyncio.Queue[Message | Exception] = asyncio.Queue()
 
     def send(self, framed_message: bytes) -> None:
@@ -77,7 +77,7 @@ class ScriptedConnection:
         _, attempt, _, is_reconnect = (await self.read_request(messages.LOGON)).unpack_fields(
             "qqH?"
         )
-        self.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 1, 1, 1))
+        self.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq22x", 1, 1, 1))
         self._has_had_session = True
         return attempt, is_reconnect
 
@@ -98,10 +98,15 @@ class ScriptedCluster:
 
     def __init__(self) -> None:
         self._connections: dict[str, asyncio.Queue] = defaultdict(asyncio.Queue)
+        self.renewals: asyncio.Queue[Message] = asyncio.Queue()
         self.refusing_hosts: set[str] = set()
         self.silent_hosts: set[str] = set()
 
-    async def open_connection(self, _schema_id: int, host: str, *_: object) -> ScriptedConnection:
+    async def open_connection(
+        self, _schema_id: int, host: str, _port: int, tls: object, *_: object
+    ) -> ScriptedConnection:
+        if tls is None:
+            return ScriptedConnection(self.renewals)
         if host in self.refusing_hosts:
             raise ConnectionRefusedError
         if host in self.silent_hosts:
@@ -163,6 +168,22 @@ def test_resends_on_standby_connection_after_failure(error: Exception) -> None:
     run_script(script)
 
 
+def test_renews_lease_without_tls_while_it_has_no_session() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        standby = await cluster.accept_standby("b1")
+        cluster.active.raise_error(EOFError())
+        await standby.read_request(messages.LOGON)
+        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq20x?x", 1, 1, 1, True))
+        await standby.read_request(messages.FRAME)
+
+        standby.raise_error(EOFError())
+
+        numbers = [(await cluster.renewals.get()).unpack_fields("Hqq")[2] for _ in range(6)]
+        assert numbers == [1, 1, 1, 2, 2, 2]
+
+    run_script(script)
+
+
 def test_has_new_standby_when_entered_again_on_another_event_loop() -> None:
     endpoints = [Endpoint(node=host[0], host=host, port=1) for host in ["a1", "b1"]]
     gateway = Gateway(mock.Mock(firm="acme", token="t0", gateway_ids=[0], ingresses=endpoints))
@@ -197,7 +218,7 @@ def test_trades_on_old_connection_until_move_is_accepted() -> None:
 
         outcome = cluster.gateway.submit(b"order")
         expected_order = await cluster.active.read_order()
-        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 1, 1, 1))
+        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq22x", 1, 1, 1))
 
         assert await standby.read_order() == expected_order
         await cluster.active.read_request(messages.STANDBY)
@@ -339,7 +360,7 @@ def test_fails_outstanding_orders_when_epoch_changes() -> None:
         outcome = cluster.gateway.submit(b"order")
         cluster.active.raise_error(EOFError())
         await standby.read_request(messages.LOGON)
-        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 1, 1, 2))
+        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq22x", 1, 1, 2))
 
         with pytest.raises(ServiceError, match="restored"):
             await outcome
@@ -416,9 +437,9 @@ def test_logs_on_at_first_node_that_answers_within_short_timeout(
     endpoints = [Endpoint(host[0], host, 1) for host in ["a1", "a2", "b1"]]
     credentials = mock.Mock(firm="acme", token="t0", gateway_ids=[0], ingresses=endpoints)
 
-    async def open_connection(schema_id: int, host: str, *_: object) -> ScriptedConnection:
+    async def open_connection(schema_id: int, host: str, *arguments: object) -> ScriptedConnection:
         await asyncio.sleep(delays_s.pop(host, 0))
-        return await cluster.open_connection(schema_id, host)
+        return await cluster.open_connection(schema_id, host, *arguments)
 
     async def accept_logon() -> None:
         assert await (await cluster.accept_connection(expected_host)).accept_logon() == (1, False)

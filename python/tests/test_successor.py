@@ -37,7 +37,7 @@ def enter_gateway(script: Callable[[ScriptedCluster], Awaitable[None]], **option
 async def accept_logon(cluster: ScriptedCluster) -> ScriptedConnection:
     connection = await cluster.accept_connection("a1")
     await connection.read_request(messages.LOGON)
-    block = struct.pack("<qqq", FIRST_OWN_SEQUENCE, FIRST_UNCONFIRMED_SEQUENCE, 1)
+    block = struct.pack("<qqq22x", FIRST_OWN_SEQUENCE, FIRST_UNCONFIRMED_SEQUENCE, 1)
     connection.send_reply(messages.LOGON_ACCEPTED, block)
     connection.send_acknowledgement(FIRST_UNCONFIRMED_SEQUENCE, 70)
     return connection
@@ -122,7 +122,7 @@ def test_confirms_no_outcome_whose_callback_raises(callback_name: str) -> None:
     async def script(cluster: ScriptedCluster) -> None:
         connection = await cluster.accept_connection("a1")
         await connection.read_request(messages.LOGON)
-        connection.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq", 2, 1, 1))
+        connection.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq22x", 2, 1, 1))
         await asyncio.sleep(0.01)
         connection.send_acknowledgement(1, 70)
         with contextlib.suppress(TimeoutError):

@@ -39,6 +39,10 @@ def test_encodes_standby() -> None:
     assert standby == read_vector("gateway", "Standby")
 
 
+def test_encodes_lease_renewal() -> None:
+    assert messages.encode_lease_renewal("t0", 7, 258, 1) == read_vector("gateway", "LeaseRenewal")
+
+
 def test_encodes_frame() -> None:
     probe = Probe(1100, 50, 900, 20, -1, 0)
 

@@ -6,6 +6,7 @@
   <types>
     <type name="probe" primitiveType="uint8" length="52" description="The encoding of core.clock.Probe"/>
     <type name="datagramKey" primitiveType="uint8" length="16"/>
+    <type name="tag" primitiveType="uint8" length="32"/>
   </types>
 
   <!-- Gateway to ingress -->
@@ -43,6 +44,13 @@
     <data name="token" id="5" type="text"/>
   </sbe:message>
 
+  <sbe:message name="LeaseRenewal" id="5" description="The only message of a connection without TLS, from a client that is logging on again">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="clientInstanceId" id="2" type="int64"/>
+    <field name="number" id="3" type="int64" description="Increases with each renewal of the client instance, from 1"/>
+    <field name="tag" id="4" type="tag" description="HMAC-SHA256 of the fields above, under the SHA-256 of the firm's token"/>
+  </sbe:message>
+
   <sbe:message name="StandbyEcho" id="9" description="Optional, on the session's connection: reports a StandbyAccepted of the standby connection">
     <field name="marketTimeNs" id="1" type="int64" description="From that message"/>
     <field name="receiveTimeNs" id="2" type="int64" description="Its arrival on the probes' monotonic clock"/>
@@ -61,6 +69,7 @@
     <field name="epoch" id="3" type="int64" description="Identifies the history that sequence numbers refer to; never 0"/>
     <field name="datagramToken" id="4" type="int32" description="0 if the worker receives no datagrams"/>
     <field name="datagramKey" id="5" type="datagramKey" description="For protocol.DatagramCipher"/>
+    <field name="hasLease" id="6" type="uint8" description="1 if the feed gets the end of this session, so that LeaseRenewal applies"/>
   </sbe:message>
 
   <sbe:message name="Status" id="11" description="A timestamp to echo, and the current sending parameters">

@@ -30,11 +30,6 @@
       <validValue name="PREVIOUS_SOURCE" description="A handover only if the previous session's source has failed or is draining">1</validValue>
       <validValue name="MOVE_REQUEST" description="The source asked the gateway to move to it">2</validValue>
     </enum>
-    <enum name="LogonState" encodingType="uint8">
-      <validValue name="OPEN">0</validValue>
-      <validValue name="BUSY" description="A logon may be waiting behind other handshakes or logons">1</validValue>
-      <validValue name="CLOSED" description="Logons are rejected">2</validValue>
-    </enum>
     <enum name="Flag" encodingType="uint8">
       <validValue name="NO">0</validValue>
       <validValue name="YES">1</validValue>
@@ -100,11 +95,16 @@
     <field name="sequenceLimit" id="3" type="int64" description="The rate limit admits the orders below this gateway sequence"/>
     <field name="timeNs" id="4" type="int64" description="The market time at which that held"/>
   </sbe:message>
+  <sbe:message name="RenewalReport" id="14" description="Forwards a gateway's authentic LeaseRenewal">
+    <field name="gatewayId" id="1" type="uint16"/>
+    <field name="clientInstanceId" id="2" type="int64"/>
+    <field name="number" id="3" type="int64"/>
+  </sbe:message>
   <sbe:message name="SourceReport" id="8" description="Answers each SourceStatus at once">
     <field name="echoNs" id="1" type="int64" description="The status's leaderTimeNs"/>
     <field name="isClockDoubtful" id="2" type="Flag"/>
     <field name="requiredFrameIntervalNs" id="3" type="int32"/>
-    <field name="logonState" id="4" type="LogonState"/>
+    <field name="acceptsLogons" id="4" type="Flag"/>
     <field name="utilization" id="5" type="float" description="The share of its time for which the source would be busy at the longest frame interval"/>
   </sbe:message>
   <sbe:message name="OutcomeQuery" id="13" description="To any replica: forwards a gateway's OutcomeRequest, whose outcomes are released">

@@ -71,10 +71,6 @@ final class CpuAccount implements SimulatedCpu.Task {
     addCost(peerWeight, costs.segmentNs(), length * costs.receivedByteNs());
   }
 
-  boolean hasHandshakeWork() {
-    return host != null && host.firmHandshakes().hasWork();
-  }
-
   /**
    * Runs {@code completion} after the server's and then this client's part of a TLS handshake, or
    * at once if either CPU is unlimited. As in the JDK, only an engine with a peer host resumes.

@@ -194,6 +194,7 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
       return 0;
     }
     if (handshakeState == HandshakeState.RUNNING
+        || (security.isTls() && simulation.areHandshakesStalled())
         || simulation.isBlocked(host, peerHost)
         || simulation.isBlocked(peerHost, host)
         || simulation.isPortDropped(peerHost, getRemoteAddress().getPort())) {

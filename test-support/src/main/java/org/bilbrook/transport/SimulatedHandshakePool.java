@@ -23,10 +23,6 @@ final class SimulatedHandshakePool {
     threads.forEach(PoolThread::startNextStep);
   }
 
-  boolean hasWork() {
-    return threads.stream().anyMatch(thread -> thread.step != null);
-  }
-
   private final class PoolThread implements SimulatedCpu.Task {
     private @Nullable Step step;
     private long remainingNs;

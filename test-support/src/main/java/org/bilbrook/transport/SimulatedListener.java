@@ -17,11 +17,6 @@ record SimulatedListener(SimulatedNetwork network, InetSocketAddress address, Ac
   }
 
   @Override
-  public boolean hasHandshakeWork() {
-    return network.getCpuAccount().hasHandshakeWork();
-  }
-
-  @Override
   public void close() {
     network.removeListener(this);
   }

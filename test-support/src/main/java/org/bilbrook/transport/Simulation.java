@@ -69,6 +69,7 @@ public final class Simulation {
   private final Map<String, CpuAccount.Host> cpuHostsByName = new HashMap<>();
   private final List<Throwable> handlerErrors = new ArrayList<>();
   private Delay defaultDelay = new Delay(50_000, 20_000);
+  private boolean areHandshakesStalled;
   private long tickNs = 50_000;
   private int socketBufferLength = 256 * 1024;
   private int allocatedPortCount;
@@ -226,6 +227,15 @@ public final class Simulation {
 
   ObjIntConsumer<byte[]> getReplyMutator() {
     return replyMutator;
+  }
+
+  /** While {@code isStalled}, no TLS handshake completes, as behind a flood of others. */
+  public void setHandshakesStalled(boolean isStalled) {
+    areHandshakesStalled = isStalled;
+  }
+
+  boolean areHandshakesStalled() {
+    return areHandshakesStalled;
   }
 
   /** Ends all partitions. */

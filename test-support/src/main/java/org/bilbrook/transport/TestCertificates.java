@@ -15,13 +15,13 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** A throwaway certificate authority. */
-final class TestCertificates {
+public final class TestCertificates {
   private static final String CA_NAME = "test-ca";
 
   private final KeyPair caKeys = generateKeys();
   private final String caPem = issueCertificate(CA_NAME, caKeys);
 
-  TlsMaterial createAnonymousMaterial() {
+  public TlsMaterial createAnonymousMaterial() {
     return TlsMaterial.fromPem(caPem);
   }
 

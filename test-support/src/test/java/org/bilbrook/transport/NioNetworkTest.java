@@ -318,6 +318,27 @@ class NioNetworkTest {
   }
 
   @Test
+  void acceptsPlaintextConnectionWhileHandshakesWait() {
+    var steps = new ArrayDeque<Runnable>();
+    replaceNetwork(
+        new NetworkExecutors(Runnable::run, steps::add, NetworkExecutors.SHARED.resolver()));
+    Listener listener = network.listen(ANY_PORT, SERVER, connection -> server);
+    var lengths = new ArrayList<Integer>();
+    listener.acceptPlaintext(_ -> (_, _, _, length, _) -> lengths.add(length));
+    network.connect(listener.getLocalAddress(), CLIENT, client);
+    waitUntil(() -> !steps.isEmpty());
+    steps.remove().run();
+    waitUntil(() -> !steps.isEmpty());
+
+    network
+        .connect(listener.getLocalAddress(), Security.PLAIN, new RecordingHandler())
+        .send(new UnsafeBuffer(new byte[58]), 0, 58);
+
+    waitUntil(() -> !lengths.isEmpty());
+    assertEquals(List.of(58), lengths);
+  }
+
+  @Test
   void tcpConnectTimeoutSparesHandshakeThatWaitsAtBusyListener() {
     var steps = new ArrayDeque<Runnable>();
     replaceNetwork(
@@ -328,9 +349,9 @@ class NioNetworkTest {
     link.setTcpConnectTimeoutNs(timeoutNs);
     link.doWork();
     waitUntil(() -> !steps.isEmpty());
-    assertFalse(listener.hasHandshakeWork());
+
     steps.remove().run();
-    waitUntil(listener::hasHandshakeWork);
+    waitUntil(() -> !steps.isEmpty());
 
     for (int checkCount = 0; checkCount < 20; checkCount++) {
       clock.advance(timeoutNs);

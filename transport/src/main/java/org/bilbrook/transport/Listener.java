@@ -12,10 +12,11 @@ public interface Listener extends AutoCloseable {
     return false;
   }
 
-  /** Returns whether a TLS handshake is being computed, or is waiting for a thread. */
-  default boolean hasHandshakeWork() {
-    return false;
-  }
+  /**
+   * Gives {@code acceptor} the connections to a TLS listener that do not start with a TLS
+   * handshake. They wait for no other connection's handshake.
+   */
+  default void acceptPlaintext(Acceptor acceptor) {}
 
   @Override
   void close();

@@ -27,6 +27,8 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
   /** Bounds the time that one fast sender can take from the other connections in a poll. */
   private static final int MAX_READS_PER_POLL = 4;
 
+  private static final byte TLS_HANDSHAKE_RECORD_TYPE = 22;
+
   private static final int KEEPALIVE_IDLE_S = 10;
   private static final int KEEPALIVE_INTERVAL_S = 5;
 
@@ -40,6 +42,7 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
   private final SocketWriter writer;
   private final long creationTimeNs;
 
+  private @Nullable Acceptor plaintextAcceptor;
   private @Nullable TlsHandshake handshake;
   private @Nullable TlsRecordCodec codec;
   private @Nullable DatagramChannel datagramChannel;
@@ -155,8 +158,9 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
     }
   }
 
-  boolean isHandshakeStepRunning() {
-    return isHandshakeStepRunning;
+  /** Sets the acceptor for the case that the peer's first byte starts no TLS handshake. */
+  void setPlaintextAcceptor(@Nullable Acceptor newAcceptor) {
+    plaintextAcceptor = newAcceptor;
   }
 
   @Override
@@ -293,6 +297,9 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
       ByteBuffer input = buffers.socketInput.clear();
       int length = timestamps == null ? channel.read(input) : timestamps.readStream();
       long receiveTimeNs = network.getReceiveClock().recordRead();
+      if (plaintextAcceptor != null && length > 0) {
+        selectProtocol(input.get(0));
+      }
       if (length < 0) {
         receiveEndOfStream();
       } else if (handshake != null) {
@@ -313,6 +320,15 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
         return;
       }
     }
+  }
+
+  private void selectProtocol(byte firstByte) {
+    if (firstByte != TLS_HANDSHAKE_RECORD_TYPE) {
+      handshake = null;
+      hasDeadline = false;
+      establishConnection(null, false, plaintextAcceptor);
+    }
+    plaintextAcceptor = null;
   }
 
   private void receiveRecords(TlsRecordCodec codec, ByteBuffer records, long receiveTimeNs)

@@ -42,6 +42,7 @@ final class NioListener implements Listener {
   private final Security security;
   private final Acceptor acceptor;
   private @Nullable DatagramChannel datagramChannel;
+  private @Nullable Acceptor plaintextAcceptor;
   private int handshakeCount;
 
   NioListener(
@@ -82,11 +83,8 @@ final class NioListener implements Listener {
   }
 
   @Override
-  public boolean hasHandshakeWork() {
-    return handshakeCount > 0
-        && handshakesByHost.values().stream()
-            .flatMap(Queue::stream)
-            .anyMatch(NioConnection::isHandshakeStepRunning);
+  public void acceptPlaintext(Acceptor newAcceptor) {
+    plaintextAcceptor = newAcceptor;
   }
 
   @Override
@@ -155,6 +153,7 @@ final class NioListener implements Listener {
         return;
       }
       var connection = new NioConnection(network, accepted, remoteAddress, security, acceptor);
+      connection.setPlaintextAcceptor(plaintextAcceptor);
       connection.startSession();
       limitHandshakes();
       handshakesByHost

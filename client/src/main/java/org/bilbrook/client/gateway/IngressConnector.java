@@ -80,6 +80,7 @@ final class IngressConnector {
   private final Listener listener;
   private final long instanceId;
   private final IngressDialer dialer;
+  private final LeaseRenewer renewer;
 
   private IngressLink active;
   private IngressLink standby;
@@ -98,6 +99,7 @@ final class IngressConnector {
   private volatile String receipt;
   private long silenceTimeoutNs;
   private boolean hasLoggedOn;
+  private boolean hasLease;
   private State state = State.CONNECTING;
   private long dueNs;
   private String lastFailure = "no connection attempt has ended";
@@ -122,6 +124,7 @@ final class IngressConnector {
     hasOneNode = endpoints.stream().map(Endpoint::node).distinct().count() == 1;
     clock = network.getClock();
     instanceId = random.nextLong();
+    renewer = new LeaseRenewer(settings, network, instanceId);
     var linkListener = new LinkListener();
     active = new IngressLink(settings, network, linkListener);
     standby = new IngressLink(settings, network, linkListener);
@@ -195,6 +198,7 @@ final class IngressConnector {
       replaceActiveIngress("the evicted worker did not accept the logon");
     }
     dueNs = nowNs + (hasSession() ? SILENCE_CHECK_INTERVAL_NS : CONNECT_CHECK_INTERVAL_NS);
+    renewer.renewLease(hasLease && !hasSession(), endpoints, nowNs);
     return (dialer.isDialing() ? dialer.doWork(active.isLogonSent(), nowNs) : active.doWork())
         + (hasLoggedOn ? maintainStandby(nowNs) + maintainCandidate(nowNs) : 0);
   }
@@ -205,6 +209,7 @@ final class IngressConnector {
     active.close();
     standby.close();
     candidate.close();
+    renewer.close();
   }
 
   private boolean hasSession() {
@@ -441,6 +446,7 @@ final class IngressConnector {
         return;
       }
       epoch = message.epoch();
+      hasLease = message.hasLease() != 0;
       if (link.equals(standby)) {
         swapLinks();
         sendStandby(standby);

@@ -13,10 +13,10 @@ import org.agrona.concurrent.NanoClock;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.sbe.gateway.LeaseRenewalDecoder;
 import org.bilbrook.protocol.sbe.gateway.LogonDecoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
-import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -43,11 +43,12 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final StandbyTable standbys;
   private final FrameReceiver frames;
   private final LoadShedder shedder;
+  private final LeaseRenewalReceiver renewals;
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
   private final EndpointPublisher endpoints;
   private boolean hasLeader;
-  private boolean hasNewConnection;
+
   private @Nullable String unavailableReason = "the ingress is starting";
 
   GatewayAcceptor(
@@ -57,6 +58,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       StandbyTable standbys,
       FrameReceiver frames,
       LoadShedder shedder,
+      LeaseRenewalReceiver renewals,
       ReplyWriter replies,
       IngressMonitor monitor) {
     registry = config.firmRegistry();
@@ -66,6 +68,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     this.standbys = standbys;
     this.frames = frames;
     this.shedder = shedder;
+    this.renewals = renewals;
     this.replies = replies;
     this.monitor = monitor;
     endpoints = new EndpointPublisher(config.topology());
@@ -81,14 +84,10 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     unavailableReason = reason;
   }
 
-  /** Returns the state since the last call, by which the leader counts the gateways' leases. */
-  LogonState pollLogonState(boolean hasHandshakeWork) {
-    boolean isBusy = hasHandshakeWork || hasNewConnection;
-    hasNewConnection = false;
-    if (unavailableReason != null) {
-      return LogonState.CLOSED;
-    }
-    return isBusy ? LogonState.BUSY : LogonState.OPEN;
+  /** Accepts a connection without TLS, which may only renew a lease. */
+  ConnectionHandler acceptPlaintext(Connection connection) {
+    accept(connection);
+    return new PlaintextHandler();
   }
 
   void sendEndpointChanges(long nowNs) {
@@ -129,7 +128,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
           DisconnectCode.THROTTLED,
           "more than " + MAX_ANONYMOUS_COUNT + " connections have not logged on");
     }
-    hasNewConnection = true;
+
     anonymousSinceNs.put(connection, clock.nanoTime());
     return this;
   }
@@ -140,6 +139,8 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     try {
       if (GatewayMessages.readTemplateId(buffer, offset, length) == StandbyDecoder.TEMPLATE_ID) {
         acceptStandby(connection, StandbyRequest.decode(buffer, offset, length), receiveTimeNs);
+      } else if (hasTemplateId(buffer, offset, length, LeaseRenewalDecoder.TEMPLATE_ID)) {
+        acceptRenewal(connection, buffer, offset, length);
       } else {
         acceptLogon(connection, Logon.decode(buffer, offset, length), receiveTimeNs);
       }
@@ -197,6 +198,15 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
                   connectTimeNs,
                   nowNs)));
     }
+  }
+
+  /** A worker that rejects logons renews no lease, since the client could not trade there. */
+  private void acceptRenewal(Connection connection, DirectBuffer buffer, int offset, int length) {
+    if (unavailableReason == null) {
+      renewals.forwardRenewal(buffer, offset, length);
+    }
+    anonymousSinceNs.remove(connection);
+    connection.close("the lease renewal was read");
   }
 
   private void acceptStandby(Connection connection, StandbyRequest request, long nowNs) {
@@ -269,6 +279,19 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     }
     monitor.recordDisconnect(connection.getRemoteAddress(), code, reason, clock.nanoTime());
     replies.sendDisconnect(connection, code, reason);
+  }
+
+  private final class PlaintextHandler implements ConnectionHandler {
+    @Override
+    public void onMessage(
+        Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      acceptRenewal(connection, buffer, offset, length);
+    }
+
+    @Override
+    public void onClosed(Connection connection, String reason) {
+      GatewayAcceptor.this.onClosed(connection, reason);
+    }
   }
 
   /** Skips the messages that a gateway sent before it learned of the end of its session. */

@@ -131,8 +131,18 @@ public final class IngressWorker implements Agent {
             monitor,
             config.settings().slackNs());
     acceptor =
-        new GatewayAcceptor(config, clock, sessions, standbys, frames, shedder, replies, monitor);
+        new GatewayAcceptor(
+            config,
+            clock,
+            sessions,
+            standbys,
+            frames,
+            shedder,
+            new LeaseRenewalReceiver(config.firmRegistry(), leader),
+            replies,
+            monitor);
     listener = network.listen(config.firmAddress(), config.firmSecurity(), acceptor);
+    listener.acceptPlaintext(acceptor::acceptPlaintext);
     if (config.settings().datagrams() && listener.receiveDatagrams(frames)) {
       replies.offerDatagrams(config.random());
     }
@@ -276,7 +286,7 @@ public final class IngressWorker implements Agent {
     }
     acceptor.setHasLeader(leader.getConnection() != null);
     acceptor.setUnavailableReason(unavailableReason);
-    leader.setLogonState(acceptor.pollLogonState(listener.hasHandshakeWork()));
+    leader.setAcceptsLogons(unavailableReason == null);
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
     sessions.closeExpiredSessions(drainTimeNs, MAINTENANCE_INTERVAL_NS);

@@ -18,6 +18,7 @@ import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.MarketFit;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.LeaseRenewal;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.sequencer.AllowanceReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
@@ -27,12 +28,12 @@ import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LimitedGatewaysDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
-import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomeReplyDecoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomesDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RenewalReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.ReplicaHeartbeatDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SessionClosedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceAcceptedDecoder;
@@ -119,7 +120,7 @@ final class LeaderLink {
   private long leaderTerm;
   private long epoch;
   private long incarnation;
-  private LogonState logonState = LogonState.CLOSED;
+  private boolean acceptsLogons;
   private boolean isAccepted;
   private boolean mustEvacuate;
   private boolean hasHadMarketTime;
@@ -211,8 +212,8 @@ final class LeaderLink {
     utilization = value;
   }
 
-  void setLogonState(LogonState state) {
-    logonState = state;
+  void setAcceptsLogons(boolean value) {
+    acceptsLogons = value;
   }
 
   void setRequiredFrameIntervalNs(long intervalNs) {
@@ -265,6 +266,20 @@ final class LeaderLink {
             .isReconnect(session.logon.isReconnect() ? Flag.YES : Flag.NO);
     if (!connection.send(scratch, 0, request.limit())) {
       connection.close("the leader does not read logon requests");
+    }
+  }
+
+  /** Without a leader no lease runs, so the renewal is dropped. */
+  void sendLeaseRenewal(LeaseRenewal renewal) {
+    Connection connection = getConnection();
+    if (connection != null) {
+      RenewalReportEncoder message =
+          new RenewalReportEncoder()
+              .wrapAndApplyHeader(scratch, 0, headerEncoder)
+              .gatewayId(renewal.gatewayId())
+              .clientInstanceId(renewal.clientInstanceId())
+              .number(renewal.number());
+      connection.send(scratch, 0, message.limit());
     }
   }
 
@@ -380,7 +395,7 @@ final class LeaderLink {
         new SourceReportEncoder()
             .wrapAndApplyHeader(scratch, 0, headerEncoder)
             .echoNs(status.leaderTimeNs())
-            .logonState(logonState)
+            .acceptsLogons(acceptsLogons ? Flag.YES : Flag.NO)
             .utilization((float) utilization)
             .requiredFrameIntervalNs((int) requiredFrameIntervalNs)
             .isClockDoubtful(hasHadMarketTime && marketClock.isDoubtful() ? Flag.YES : Flag.NO);

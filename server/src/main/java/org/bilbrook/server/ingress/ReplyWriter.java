@@ -100,6 +100,7 @@ final class ReplyWriter {
             .wrapAndApplyHeader(scratch, 0, headerEncoder)
             .nextGatewaySequence(session.nextGatewaySequence)
             .firstUnconfirmedGatewaySequence(session.nextOutcomeSequence)
+            .hasLease((short) (session.cancelsOnDisconnect ? 1 : 0))
             .epoch(epoch);
     SessionDatagrams datagrams =
         keySource == null || session.isPublisher()

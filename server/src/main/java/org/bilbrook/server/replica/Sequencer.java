@@ -14,6 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.log.LogListener;
 import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.log.history.History;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.FragmentWriter;
@@ -27,10 +28,12 @@ import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomeQueryDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RenewalReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore;
+import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
@@ -517,6 +520,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
         case ConfirmationsDecoder.TEMPLATE_ID ->
             sources.onConfirmations(
                 new ConfirmationsDecoder().wrapAndApplyHeader(buffer, offset, header));
+        case RenewalReportDecoder.TEMPLATE_ID ->
+            sources.onLeaseRenewal(
+                new RenewalReportDecoder().wrapAndApplyHeader(buffer, offset, header));
         case AllowanceReportDecoder.TEMPLATE_ID ->
             sources.onAllowanceReport(
                 link, new AllowanceReportDecoder().wrapAndApplyHeader(buffer, offset, header));

@@ -1,6 +1,5 @@
 package org.bilbrook.server.replica;
 
-import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows about one ingress worker. */
@@ -124,13 +123,12 @@ final class Source {
     return isPaused || sinceFragmentNs <= timeoutNs / 2;
   }
 
-  LogonState getLogonState(long timeoutNs) {
+  /** Returns the link if a client could log on through it. */
+  @Nullable SourceLink getLogonLink(long timeoutNs) {
     SourceLink openLink = getOpenLink();
-    if (openLink == null || !isResponsive(timeoutNs)) {
-      return LogonState.CLOSED;
-    }
-    // A logon request waits behind the fragments that the leader does not read.
-    return isPaused ? LogonState.BUSY : openLink.getLogonState();
+    return openLink != null && isResponsive(timeoutNs) && openLink.acceptsLogons()
+        ? openLink
+        : null;
   }
 
   /**

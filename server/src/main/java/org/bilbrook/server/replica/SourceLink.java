@@ -9,7 +9,6 @@ import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LimitedGatewaysEncoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedEncoder;
-import org.bilbrook.protocol.sbe.sequencer.LogonState;
 import org.bilbrook.protocol.sbe.sequencer.MarketFitUpdateEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.OutcomesEncoder;
@@ -45,7 +44,7 @@ final class SourceLink {
   private long commitIndex;
   private long horizonNs;
   private boolean isReadEnabled = true;
-  private LogonState logonState = LogonState.OPEN;
+  private boolean acceptsLogons = true;
   private boolean isDraining;
   private boolean isClockDoubtful;
   private int unansweredStatusCount;
@@ -88,8 +87,8 @@ final class SourceLink {
     this.isDraining = isDraining;
   }
 
-  LogonState getLogonState() {
-    return logonState;
+  boolean acceptsLogons() {
+    return acceptsLogons;
   }
 
   boolean isClockDoubtful() {
@@ -127,7 +126,7 @@ final class SourceLink {
 
   void onReport(SourceReportDecoder report, long nowNs) {
     unansweredStatusCount--;
-    logonState = report.logonState();
+    acceptsLogons = report.acceptsLogons() == Flag.YES;
     utilization = report.utilization();
     requiredFrameIntervalNs = report.requiredFrameIntervalNs();
     roundTripNs = nowNs - report.echoNs();

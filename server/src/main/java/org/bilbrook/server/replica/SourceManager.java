@@ -22,7 +22,7 @@ import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
-import org.bilbrook.protocol.sbe.sequencer.LogonState;
+import org.bilbrook.protocol.sbe.sequencer.RenewalReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunKind;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeDecoder;
@@ -318,6 +318,12 @@ final class SourceManager {
     }
   }
 
+  void onLeaseRenewal(RenewalReportDecoder renewal) {
+    if (renewal.clientInstanceId() == sessions.getSession(renewal.gatewayId()).clientInstanceId()) {
+      sessions.getEnds().applyRenewal(renewal.gatewayId(), renewal.number());
+    }
+  }
+
   /** Keeps what remains of a gateway's burst, for the worker of its next session. */
   void onAllowanceReport(SourceLink link, AllowanceReportDecoder report) {
     Source source = sessions.getSource(link.getSourceId());
@@ -541,10 +547,19 @@ final class SourceManager {
   /** Closes the sessions whose lease has expired, so that no order can follow their end. */
   private void advanceLeases(long elapsedNs, boolean isLogConfirmed) {
     SessionEnds ends = sessions.getEnds();
+    boolean canLogOn = false;
+    long unreadNs = 0;
+    for (Source source : sessions.getSources()) {
+      SourceLink link = source.getLogonLink(evictionTimeoutNs);
+      if (link != null) {
+        canLogOn = true;
+        unreadNs = Math.max(unreadNs, link.getRoundTripNs());
+      }
+    }
     ends.advanceLeases(
-        elapsedNs,
-        findLogonState(),
-        isLogConfirmed,
+        canLogOn ? elapsedNs : 0,
+        unreadNs,
+        canLogOn && isLogConfirmed,
         sessions::isConnected,
         deferredLogonsByGateway::containsKey);
     for (int id = ends.findDueGateway(0); id >= 0; id = ends.findDueGateway(id + 1)) {
@@ -553,18 +568,6 @@ final class SourceManager {
         evictSession(id);
       }
     }
-  }
-
-  /** Returns BUSY if any source is, because a client may be waiting at that one. */
-  private LogonState findLogonState() {
-    LogonState marketState = LogonState.CLOSED;
-    for (Source source : sessions.getSources()) {
-      LogonState state = source.getLogonState(evictionTimeoutNs);
-      if (state != LogonState.CLOSED && marketState != LogonState.BUSY) {
-        marketState = state;
-      }
-    }
-    return marketState;
   }
 
   private void evictSession(int gatewayId) {

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.LeaseRenewal;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.gateway.OutcomesDecoder;
@@ -38,6 +39,15 @@ class ProtocolVectorTest {
     assertEquals(
         new StandbyRequest(7, false, true, "acme", "t0"),
         StandbyRequest.decode(message, 0, message.capacity()));
+  }
+
+  @Test
+  void verifiesLeaseRenewal() throws IOException {
+    UnsafeBuffer message = readVector("LeaseRenewal");
+    LeaseRenewal renewal = LeaseRenewal.decode(message, 0, message.capacity());
+
+    assertEquals(new LeaseRenewal(7, 258, 1), renewal);
+    assertTrue(renewal.verifyTag(message, 0, LeaseRenewal.hashToken("t0")));
   }
 
   @Test

@@ -2,13 +2,20 @@ package org.bilbrook.server.ingress;
 
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.bilbrook.client.gateway.GatewaySettings;
+import org.bilbrook.protocol.LeaseRenewal;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.TestCertificates;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateway 0 has cancel on disconnect, and gateway 1 does not. All durations are virtual. */
@@ -17,13 +24,23 @@ class SessionEndTest {
   private static final int TOLERANCE_MS = 50;
   private static final int AFTER_TIMEOUT_MS = 1500;
   private static final int STANDBY_DELAY_MS = 1100;
+  private static final Security TLS =
+      Security.forClient(new TestCertificates().createAnonymousMaterial(), "ingress");
 
   private final OrderEntryFixture fixture = new OrderEntryFixture(2);
 
   @BeforeEach
   void startTrading() {
     fixture.enableCancelOnDisconnect(0);
-    fixture.startTrading(2, 1000);
+    fixture
+        .logOn(
+            0,
+            settings ->
+                GatewaySettings.create(
+                    settings.firm(), settings.token(), 0, settings.ingresses(), _ -> TLS))
+        .setOrderRate(1000);
+    fixture.logOn(1).setOrderRate(1000);
+    fixture.runMilliseconds(50);
   }
 
   @Test
@@ -149,14 +166,60 @@ class SessionEndTest {
 
   /** Each of 40 other gateways logs on three times a second, which is within its limit. */
   @Test
-  void extendsLeaseByAtMostFourSecondsWhileOtherFirmsLogOn() {
+  void publishesEndAfterOneLeaseWhileOtherFirmsLogOn() {
     fixture.gateways.getFirst().network.close();
-    runLogonsOfOtherFirms(4900);
+    runLogonsOfOtherFirms(LEASE_MS - TOLERANCE_MS);
     assertEquals("orders", describeFeed(0));
 
-    runLogonsOfOtherFirms(100 + TOLERANCE_MS);
+    runLogonsOfOtherFirms(2 * TOLERANCE_MS);
 
     assertEquals("orders end", describeFeed(0));
+  }
+
+  @Test
+  void publishesNoEndWhileHandshakesOfLiveClientWait() {
+    fixture.simulation.setHandshakesStalled(true);
+    fixture.simulation.resetConnections("gateway0");
+    fixture.runMilliseconds(8000);
+    assertFalse(fixture.gateways.getFirst().isLoggedOn());
+
+    fixture.simulation.setHandshakesStalled(false);
+    fixture.runUntil(fixture.gateways.getFirst()::isLoggedOn);
+
+    assertEquals("orders", describeFeed(0));
+  }
+
+  @Test
+  void publishesEndOfClientThatDiesWhileItsHandshakesWait() {
+    fixture.simulation.setHandshakesStalled(true);
+    fixture.simulation.resetConnections("gateway0");
+    fixture.runMilliseconds(3000);
+    assertEquals("orders", describeFeed(0));
+
+    fixture.gateways.getFirst().network.close();
+    fixture.runMilliseconds(LEASE_MS + TOLERANCE_MS);
+
+    assertEquals("orders end", describeFeed(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"secret, 77, 1, ''", "secret, 77, 0, end", "secret, 78, 1, end", "wrong, 77, 1, end"})
+  void renewsLeaseOnlyForNewAuthenticRenewalOfCurrentClient(
+      String token, long instanceId, int numberStep, String expectedFeed) {
+    fixture.enableCancelOnDisconnect(5);
+    var gateway = new RawGateway(fixture);
+    gateway.sendMessage(RawGateway.createLogon(5, 77));
+    fixture.runUntil(() -> gateway.nextGatewaySequence > 0);
+    gateway.network.close();
+
+    for (int index = 0; index < 8; index++) {
+      var renewal = new LeaseRenewal(5, instanceId, 1 + index * numberStep);
+      new RawGateway(fixture)
+          .sendMessage(ByteBuffer.wrap(renewal.encode(LeaseRenewal.hashToken(token))));
+      fixture.runMilliseconds(250);
+    }
+
+    assertEquals(expectedFeed, describeFeed(5));
   }
 
   /**

@@ -30,7 +30,9 @@ import org.bilbrook.protocol.sbe.sequencer.OutcomesDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SessionClosedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
+import org.bilbrook.protocol.sbe.sequencer.SourceStatusDecoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
@@ -226,6 +228,13 @@ final class ScriptedSource implements ConnectionHandler {
         byte[] gatewayIds = new byte[limited.gatewayIdsLength()];
         limited.getGatewayIds(gatewayIds, 0, gatewayIds.length);
         limitedGatewayIds = BitSet.valueOf(gatewayIds);
+      }
+      case SourceStatusDecoder.TEMPLATE_ID -> {
+        var status = new SourceStatusDecoder().wrapAndApplyHeader(buffer, offset, decoder);
+        var report =
+            new SourceReportEncoder().wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, header);
+        report.echoNs(status.leaderTimeNs()).acceptsLogons(Flag.YES);
+        sender.send(report.buffer(), 0, report.limit());
       }
       case MarketFitUpdateDecoder.TEMPLATE_ID -> hasReceivedFit = true;
       default -> {}

@@ -1,14 +1,12 @@
 package org.bilbrook.server.node.admin;
 
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.bilbrook.protocol.LeaseRenewal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,12 +74,7 @@ public final class FirmRegistry {
 
   /** Returns the value of {@link FirmAccess#tokenHash} for {@code token}. */
   public static String hashToken(String token) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      return HexFormat.of().formatHex(digest.digest(token.getBytes(StandardCharsets.UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK has no SHA-256", e);
-    }
+    return HexFormat.of().formatHex(LeaseRenewal.hashToken(token));
   }
 
   /** Returns false while a logon must be answered with "retry", not "wrong credentials". */
