@@ -24,10 +24,12 @@ at the handover, the eviction, or the stall that made it leave. Until the gatewa
 A new leader now takes the time of an earlier eviction from the entry that closed the session, and a worker's restart counts as an eviction.
 Both had given `WINDOW_CLOSED`. Those orders arrive after the market has passed them, so they stay refused.
 
-**Still open.** A gateway that needs longer than the worker's timeout to resend its backlog has the rest refused as `OVERLOADED`. A worker
+**Third fix.** With [order streams](order-streams.md) only a failure needs a resend, and it gets the whole `eviction_timeout`.
+
+**A [limit in principle](../docs/concepts/limits.md#a-slow-resend).** A gateway that needs longer than the worker's timeout to resend its backlog has the rest refused as `OVERLOADED`. A worker
 cannot tell a lack of capacity from a firm that resends slowly on purpose, which could then stall the market and
 [backdate](bug-unflagged-backdating.md) by as much. The gateways with the longest backlogs lose most.
-`SlowHandoverTest.refusesNoPunctualOrderWhenResendingIsSlow` is expected to fail.
+`SlowHandoverTest` tests the bound.
 
 **A failed attempt.** Each full frame of resent orders extended the worker's timeout by 50 ms, and the leader waited up to 800 ms. That test passed.
 But one gateway with a link of 5 MB/s then delayed the others by 933 ms in a simulation, instead of 290 ms, and 2,055 orders were still refused.

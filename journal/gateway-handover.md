@@ -1,5 +1,7 @@
 # Moving gateways between ingresses
 
+[Order streams](order-streams.md) have since replaced the hold of a planned move, and both timers of a handover.
+
 ## Problem
 
 Killing one of two ingresses at peak load cost 448 to 495 ms, against a target of 400, and refused

@@ -80,6 +80,7 @@ class Gateway:
         callbacks = SessionCallbacks(
             self._encode_logon,
             self._encode_standby,
+            self._finish_session,
             self._start_session,
             self._end_session,
             self._process_outcomes,
@@ -274,14 +275,24 @@ class Gateway:
             is_preferred=is_preferred,
         )
 
+    def _finish_session(self, next_logon_accepted: Message) -> None:
+        """Sends a last frame, if the next session can continue where this one ends."""
+        (can_skip,) = next_logon_accepted.unpack_fields("45x?")
+        if can_skip and self._sender and self._link:
+            self._send_frame(self._link)
+            self._link.unreceived_sequence = self._first_unsent_sequence
+
     def _start_session(self, link: IngressLink, message: Message) -> None:
         if self._error is not None:
             return
         next_sequence, first_unconfirmed_sequence, epoch = message.unpack_fields("qqq")
         self._accept_logon(next_sequence, first_unconfirmed_sequence, epoch)
-        (self._has_lease,) = message.unpack_fields("44x?")
+        self._has_lease, can_skip = message.unpack_fields("44x??")
         self._stop_renewals()
         self._receiver.start_session(link.connection, first_unconfirmed_sequence)
+        if can_skip and self._link:
+            switch_sequence = min(self._link.unreceived_sequence, self._next_sequence)
+            next_sequence = max(next_sequence, switch_sequence)
         self._first_unsent_sequence = next_sequence
         self._link = link
         self._frame_step_count = None

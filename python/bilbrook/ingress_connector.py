@@ -46,6 +46,7 @@ class IngressLink:
         self.clock_status = 0
         self.sequence_limit = math.inf
         self.allowance_bytes = 0
+        self.unreceived_sequence = 0
         self.standby_since_s: float | None = None
         self.is_staggered = False
         self.is_connected = False
@@ -69,6 +70,7 @@ class SessionCallbacks(NamedTuple):
 
     encode_logon: Callable[[], bytes]
     encode_standby: Callable[[bool], bytes]
+    finish_session: Callable[[Message], None]
     start_session: Callable[[IngressLink, Message], None]
     end_session: Callable[[], None]
     process_outcomes: Callable[[Message], None]
@@ -176,6 +178,7 @@ class IngressConnector:
                     message.unpack_fields("qiiiB")
                 )
                 link.sequence_limit, link.allowance_bytes = message.unpack_fields("41xqi")
+                (link.unreceived_sequence,) = message.unpack_fields("21xq")
                 link.prober.record_timestamp(market_time_ns, message.receive_time_ns)
                 link.frame_interval_s, link.silence_timeout_s = interval_ns / 1e9, timeout_ms / 1e3
             case messages.LOGON_ACCEPTED:
@@ -237,6 +240,7 @@ class IngressConnector:
 
     def _accept_logon(self, link: IngressLink, message: Message) -> None:
         if link is not self._active and self._active:
+            self._callbacks.finish_session(message)
             self._send_standby(self._active)
             self._active, self._standby = link, self._active
         self._stop_dialing()

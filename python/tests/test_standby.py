@@ -168,6 +168,24 @@ def test_resends_on_standby_connection_after_failure(error: Exception) -> None:
     run_script(script)
 
 
+def test_planned_move_resends_no_order() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        standby = await cluster.accept_standby("b1")
+        cluster.active.send_reply(messages.MOVE)
+        await standby.read_request(messages.LOGON)
+        outcome = cluster.gateway.submit(b"before")
+        assert (await cluster.active.read_order())[0] == 1
+
+        standby.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq21x?", 1, 1, 1, True))
+
+        first_frame = await standby.read_request(messages.FRAME)
+        assert (first_frame.unpack_fields("q"), first_frame.data) == ((2,), b"")
+        standby.send_acknowledgement(1, 70)
+        assert await outcome == Acknowledgement(1, 70, 1000)
+
+    run_script(script)
+
+
 def test_renews_lease_without_tls_while_it_has_no_session() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         standby = await cluster.accept_standby("b1")

@@ -45,7 +45,7 @@ class EchoCountingIngress(threading.Thread):
                 request = decode_message(messages.SCHEMA_ID, encoded, messages.SCHEMA_VERSION)
                 if request.template_id == messages.LOGON:
                     self._send_status()
-                    self._send_message(messages.LOGON_ACCEPTED, struct.pack("<qqq", 1, 1, 1))
+                    self._send_message(messages.LOGON_ACCEPTED, struct.pack("<qqq22x", 1, 1, 1))
                 elif request.template_id == messages.FRAME:
                     self._process_frame(*request.unpack_fields("q32xq28xH"))
 

@@ -18,6 +18,9 @@
     <field name="attempt" id="6" type="int64"/>
     <field name="endState" id="7" type="uint8" sinceVersion="2" description="0 no end is published, 1 connected, 2 disconnected"/>
     <field name="firstConnectTimeNs" id="8" type="int64" sinceVersion="3" description="The market time at which the client instance opened the connection of its first logged logon"/>
+    <field name="predecessorSourceId" id="9" type="int32" sinceVersion="4"/>
+    <field name="predecessorIncarnation" id="10" type="int64" sinceVersion="4"/>
+    <field name="predecessorSessionId" id="11" type="int64" sinceVersion="4" description="The client's previous session, while its orders may lack outcomes; otherwise 0"/>
   </sbe:message>
   <sbe:message name="HaltRecord" id="41">
     <field name="isHalted" id="1" type="uint8"/>

@@ -64,12 +64,13 @@
   <!-- Ingress to gateway -->
 
   <sbe:message name="LogonAccepted" id="10" description="A Status precedes it, and any unconfirmed outcomes follow">
-    <field name="nextGatewaySequence" id="1" type="int64" description="The log has no order from this number on"/>
+    <field name="nextGatewaySequence" id="1" type="int64" description="The service has no order from this number on"/>
     <field name="firstUnconfirmedGatewaySequence" id="2" type="int64" description="Outcomes are sent from this number on"/>
     <field name="epoch" id="3" type="int64" description="Identifies the history that sequence numbers refer to; never 0"/>
     <field name="datagramToken" id="4" type="int32" description="0 if the worker receives no datagrams"/>
     <field name="datagramKey" id="5" type="datagramKey" description="For protocol.DatagramCipher"/>
     <field name="hasLease" id="6" type="uint8" description="1 if the feed gets the end of this session, so that LeaseRenewal applies"/>
+    <field name="canSkip" id="7" type="uint8" description="1 if the first frame may skip the orders that the previous session was sent"/>
   </sbe:message>
 
   <sbe:message name="Status" id="11" description="A timestamp to echo, and the current sending parameters">

@@ -18,17 +18,13 @@
       <validValue name="HANDOVER_END" description="No orders. The session has resent its orders, so its hold on the horizon ends">3</validValue>
       <validValue name="DISCONNECT" description="No orders. The session has no connection any more, whether or not it was established">4</validValue>
       <validValue name="RESENT_ORDERS" description="Orders that were accepted in a handover, and so rely on the leader's hold">5</validValue>
+      <validValue name="SWITCH" description="No orders. The session starts at firstGatewaySequence. The earlier orders are late unless its predecessor has them by the time baseStampNs">6</validValue>
     </enum>
     <enum name="CloseReason" encodingType="uint8">
       <validValue name="REPLACED" description="Another client instance logged on; do not retry">0</validValue>
       <validValue name="STALE" description="The same client instance made a later attempt">1</validValue>
       <validValue name="EVICTED" description="The source was evicted; the client logs on again">2</validValue>
       <validValue name="EXCLUDED" description="The source is slow; the client logs on elsewhere">3</validValue>
-    </enum>
-    <enum name="HandoverCause" encodingType="uint8">
-      <validValue name="NONE" description="A publisher, whose results have no window">0</validValue>
-      <validValue name="PREVIOUS_SOURCE" description="A handover only if the previous session's source has failed or is draining">1</validValue>
-      <validValue name="MOVE_REQUEST" description="The source asked the gateway to move to it">2</validValue>
     </enum>
     <enum name="Flag" encodingType="uint8">
       <validValue name="NO">0</validValue>
@@ -59,7 +55,7 @@
     <field name="clientInstanceId" id="3" type="int64" description="Random per client instance"/>
     <field name="attempt" id="4" type="int64" description="Increases with each logon of the client instance"/>
     <field name="isReconnect" id="5" type="Flag" description="The instance has had a session, so it must not displace another instance"/>
-    <field name="handoverCause" id="6" type="HandoverCause"/>
+    <field name="isPublisher" id="6" type="Flag" description="Results have no window"/>
     <field name="cancelsOnDisconnect" id="7" type="Flag" description="The feed gets the end of this session"/>
     <field name="connectTimeNs" id="8" type="int64" description="The market time at which the source accepted the connection; on a standby connection, the logon"/>
   </sbe:message>
@@ -138,14 +134,14 @@
       <field name="sessionId" id="4" type="int64"/>
     </group>
   </sbe:message>
-  <sbe:message name="LogonAccepted" id="22" description="Followed by Outcomes for every order from firstUnconfirmedGatewaySequence up to nextGatewaySequence. A repeat for an established session is ignored, and DISCONNECT answers one for a closed session">
+  <sbe:message name="LogonAccepted" id="22" description="Followed by Outcomes for every order from firstUnconfirmedGatewaySequence on. A repeat for an established session is ignored, and DISCONNECT answers one for a closed session">
     <field name="gatewayId" id="1" type="uint16"/>
     <field name="sessionId" id="2" type="int64"/>
-    <field name="nextGatewaySequence" id="3" type="int64" description="The first order without an outcome; sequences start at 1"/>
+    <field name="nextGatewaySequence" id="3" type="int64" description="The first order that the leader does not have; sequences start at 1"/>
     <field name="firstUnconfirmedGatewaySequence" id="4" type="int64"/>
     <field name="closedThroughNs" id="5" type="int64" description="The session's orders with a time below it must be refused"/>
-    <field name="isHandover" id="7" type="Flag" description="The leader holds its horizon at closedThroughNs until the session's HANDOVER_END, or until that takes too long. Until then the session's orders may lie below the closedThroughNs of its source's fragments"/>
-    <field name="timelySequenceLimit" id="8" type="int64" description="The leader had accepted the orders below this gateway sequence before the logon discarded them. In a handover, only they may lie below closedThroughNs"/>
+    <field name="holdNs" id="7" type="int64" description="If positive, this is a handover: the leader holds its horizon at closedThroughNs until the session's HANDOVER_END, which the source sends within this time. Until then the session's orders may lie below the closedThroughNs of its source's fragments"/>
+    <field name="canSkip" id="8" type="Flag" description="The previous session still delivers orders, and this one starts with SWITCH"/>
     <field name="backlogStartNs" id="9" type="int64" description="If a handover or an eviction has delayed the gateway's orders, the time from which their windows were open; otherwise the largest int64. Such an order that misses its window is refused as OVERLOADED"/>
     <field name="allowanceSequenceLimit" id="12" type="int64" description="From the gateway's latest AllowanceReport"/>
     <field name="allowanceTimeNs" id="13" type="int64" description="From the same report; 0 without one"/>

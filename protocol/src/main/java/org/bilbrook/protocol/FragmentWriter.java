@@ -106,6 +106,15 @@ public final class FragmentWriter {
     finishRun(RunKind.DISCONNECT, 0, 0, 0);
   }
 
+  /**
+   * Completes the started run as the start of a session that continues another. The earlier orders
+   * are late unless that one has them by {@code timeNs}.
+   */
+  public void addSwitch(long timeNs) {
+    finishRun(RunKind.SWITCH, 0, 0, 0);
+    run.baseStampNs(timeNs);
+  }
+
   public boolean hasRuns() {
     return getLength() > HEADER_LENGTH;
   }

@@ -56,6 +56,13 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private ClockStatus clockStatus = ClockStatus.COLD;
   private boolean hasLoggedOn;
   private long sequenceLimit = Long.MAX_VALUE;
+
+  /** The first order that the session's ingress has not reported as received. */
+  private long unreceivedSequence;
+
+  /** The first order that the previous session is not expected to deliver. */
+  private long switchSequence;
+
   private volatile boolean isCloseRequested;
 
   /**
@@ -216,8 +223,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   public void close() {
     Connection connection = connector.getConnection();
     if (state == GatewayState.LOGGED_ON && connection != null) {
-      sender.switchToStream(0, clock.nanoTime());
-      sender.sendFrames(connection, outcomes.advanceConfirmedSequence(), clock.nanoTime());
+      sendLastFrames(connection);
     }
     stopClient(GatewayState.CLOSED, "closed by the application");
   }
@@ -262,6 +268,11 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     }
   }
 
+  private void sendLastFrames(Connection connection) {
+    sender.switchToStream(0, clock.nanoTime());
+    sender.sendFrames(connection, outcomes.advanceConfirmedSequence(), clock.nanoTime());
+  }
+
   private void stopClient(GatewayState finalState, String reason) {
     if (!state.isFinal()) {
       connector.close();
@@ -301,9 +312,14 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
               .formatted(nextSequence, outcomes.getNextSequence(), orders.getNextSequence()));
       return;
     }
-    orders.rewindTo(nextSequence);
-
-    sender.startSession(nextSequence, createCipher(message), receiveTimeNs);
+    long firstSequence =
+        message.canSkip() == 0
+            ? nextSequence
+            : Math.max(nextSequence, Math.min(switchSequence, orders.getNextSequence()));
+    switchSequence = 0;
+    unreceivedSequence = 0;
+    orders.rewindTo(firstSequence);
+    sender.startSession(firstSequence, createCipher(message), receiveTimeNs);
     state = GatewayState.LOGGED_ON;
     reportedState = state;
     if (isFirstLogon) {
@@ -328,6 +344,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   private void applyStatus(StatusDecoder message, long receiveTimeNs) {
     sequenceLimit = message.gatewaySequenceLimit();
+    unreceivedSequence = message.nextGatewaySequence();
     sender.applyReceipt(message, receiveTimeNs);
     sampler.recordServiceTime(message.marketTimeNs(), network.getArrivalTimeNs(receiveTimeNs));
     sender.setIntervals(message.frameIntervalNs(), message.lingerNs(), receiveTimeNs);
@@ -380,7 +397,14 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     }
 
     @Override
+    public void onSessionEnding(Connection connection) {
+      sendLastFrames(connection);
+      switchSequence = orders.getRunFirstSequence();
+    }
+
+    @Override
     public void onSessionLost(String reason) {
+      switchSequence = Math.max(switchSequence, unreceivedSequence);
       sampler.clearEcho();
       if (reportedState == GatewayState.LOGGED_ON) {
         changeState(GatewayState.CONNECTING, reason);
@@ -389,6 +413,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
     @Override
     public void onSessionMoving() {
+      switchSequence = unreceivedSequence;
       sampler.clearEcho();
       state = GatewayState.CONNECTING;
     }

@@ -55,6 +55,9 @@ final class IngressConnector {
 
     void onStreamRequested(long receiveTimeNs);
 
+    /** The next session continues where this one ends, so {@code connection} takes a last frame. */
+    void onSessionEnding(Connection connection);
+
     void onSessionLost(String reason);
 
     /** The old ingress ended the session before the acceptance of a move had arrived. */
@@ -448,6 +451,10 @@ final class IngressConnector {
       epoch = message.epoch();
       hasLease = message.hasLease() != 0;
       if (link.equals(standby)) {
+        Connection previous = active.getConnection();
+        if (hasSession() && previous != null && message.canSkip() != 0) {
+          listener.onSessionEnding(previous);
+        }
         swapLinks();
         sendStandby(standby);
       }

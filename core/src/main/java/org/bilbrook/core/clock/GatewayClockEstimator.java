@@ -202,19 +202,6 @@ public final class GatewayClockEstimator {
     return boundNs;
   }
 
-  /**
-   * Returns how far below a horizon a resent order can be although it was still waiting there,
-   * because of its jitter, another ingress's correction or a penalty.
-   */
-  public long getResendToleranceNs() {
-    double toleranceNs =
-        2 * getExtentNs()
-            + Math.max(estimator.getReportedBoundNs(), Math.abs(errorNs))
-            + 2 * estimator.getSlewDeviationNs()
-            + backdating.getExcessNs();
-    return (long) Math.min(toleranceNs, (double) settings.maxWindowNs());
-  }
-
   /** Returns how much earlier than the previous frame's reading an honest stamp can be. */
   public long getJitterExtentNs() {
     return Math.round(2 * getExtentNs());

@@ -77,6 +77,9 @@ final class FrameReceiver implements DatagramHandler {
         return;
       }
       frame.decode(buffer, offset, length);
+      if (session.canSkip) {
+        sessions.switchStream(session, frame.firstGatewaySequence, nowNs);
+      }
       session.pace.isUsingDatagrams = false;
       if (session.datagrams != null) {
         session.datagrams.resetBaseDelay(frame.probe.getMonotonicNs(), nowNs);

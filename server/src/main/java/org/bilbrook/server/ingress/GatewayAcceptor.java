@@ -183,20 +183,13 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       String reason = "the receipt of " + logon + " proves a commit that the log lacks";
       rejectConnection(connection, DisconnectCode.UNAVAILABLE, reason);
     } else if (firm != null) {
-      Handover.State requestedState =
-          standbys.getRequestedState(connection, logon.gatewayId(), nowNs);
+
       standbys.remove(connection);
       connection.setMaxMessageLength(GatewayMessages.MAX_FRAME_LENGTH);
       connection.setHandler(
           new SessionHandler(
               sessions.openSession(
-                  connection,
-                  logon,
-                  firm,
-                  getLimits(logon, nowNs),
-                  requestedState,
-                  connectTimeNs,
-                  nowNs)));
+                  connection, logon, firm, getLimits(logon, nowNs), connectTimeNs, nowNs)));
     }
   }
 

@@ -76,6 +76,11 @@ final class GatewayLimits {
     reportDueTimeNs = nowNs;
   }
 
+  /** Charges the orders that a move's previous session took after this one's logon. */
+  void chargeOrders(long count, long nowNs) {
+    orders.refillTokens(count, nowNs);
+  }
+
   /**
    * Continues from another worker's report, so that the gateway gets no second burst here.
    *

@@ -23,7 +23,7 @@ final class GatewaySession {
   final ClockRangeCheck rangeCheck = new ClockRangeCheck();
   final GatewayWindow window;
   final SessionPace pace;
-  final Handover handover;
+  final Handover handover = new Handover();
 
   /** The firm's setting at the logon, which holds for the whole session. */
   final boolean cancelsOnDisconnect;
@@ -33,6 +33,7 @@ final class GatewaySession {
 
   Firm firm;
   boolean isEstablished;
+  boolean isMoveRequested;
 
   /** Null while the session is pending, and if the worker receives no datagrams. */
   @Nullable SessionDatagrams datagrams;
@@ -43,8 +44,8 @@ final class GatewaySession {
   /** Market time below which the leader requires this session's orders to be refused. */
   long closedThroughNs;
 
-  /** The orders below this sequence number arrived in their windows in an earlier session. */
-  long timelySequenceLimit;
+  /** Whether the next frame, as the first, may skip the orders of the previous session. */
+  boolean canSkip;
 
   /**
    * Until the gateway has caught up after a handover or an eviction, the market time from which an
@@ -99,7 +100,7 @@ final class GatewaySession {
   /** The first order whose outcome has not been forwarded. */
   long nextOutcomeSequence;
 
-  /** The first order that had no outcome at logon. */
+  /** The first order that the service did not have at the logon. */
   long logonGatewaySequence;
 
   long confirmedGatewaySequence;
@@ -114,9 +115,7 @@ final class GatewaySession {
       long sessionId,
       GatewayLimits limits,
       GatewayClockEstimator estimator,
-      GatewayWindow window,
-      Handover.State requestedState) {
-    handover = new Handover(requestedState);
+      GatewayWindow window) {
     this.connection = connection;
     this.logon = logon;
     this.gatewayId = logon.gatewayId();

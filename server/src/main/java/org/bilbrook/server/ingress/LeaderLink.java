@@ -24,7 +24,6 @@ import org.bilbrook.protocol.sbe.sequencer.AllowanceReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
-import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LimitedGatewaysDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
@@ -262,7 +261,7 @@ final class LeaderLink {
             .attempt(session.logon.attempt())
             .cancelsOnDisconnect(session.cancelsOnDisconnect ? Flag.YES : Flag.NO)
             .connectTimeNs(marketClock.getTimeNs() - (clock.nanoTime() - session.connectTimeNs))
-            .handoverCause(selectHandoverCause(session))
+            .isPublisher(session.isPublisher() ? Flag.YES : Flag.NO)
             .isReconnect(session.logon.isReconnect() ? Flag.YES : Flag.NO);
     if (!connection.send(scratch, 0, request.limit())) {
       connection.close("the leader does not read logon requests");
@@ -318,15 +317,6 @@ final class LeaderLink {
 
   private DirectBuffer encodeHeartbeat() {
     return heartbeat.epoch(epoch).observedCommitIndex(observedCommitIndex).buffer();
-  }
-
-  private static HandoverCause selectHandoverCause(GatewaySession session) {
-    if (session.isPublisher()) {
-      return HandoverCause.NONE;
-    }
-    return session.handover.getState() == Handover.State.UNREQUESTED
-        ? HandoverCause.PREVIOUS_SOURCE
-        : HandoverCause.MOVE_REQUEST;
   }
 
   /** A leader sends the registry only once its log has every commit that this node has seen. */

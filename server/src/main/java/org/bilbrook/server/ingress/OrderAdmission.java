@@ -36,10 +36,6 @@ final class OrderAdmission {
   private long handoverBoundNs;
   private long frameFloorNs;
 
-  // The leading orders that the leader had accepted before a handover, and their earliest time.
-  private int timelyCount;
-  private long earliestTimelyTimeNs;
-
   OrderAdmission(
       FragmentQueue fragments,
       SlotCloser closer,
@@ -92,25 +88,17 @@ final class OrderAdmission {
     baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
     earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
     frameFloorNs = 0;
-    timelyCount = 0;
     if (session.handover.isResending()) {
       // The age and the clock's bound, which a delayed first probe widens, share one limit.
       long maxAgeNs = BoundLimits.MAX_INGRESS_BOUND_NS - session.estimator.getBoundNs();
       long oldestTimeNs = marketTimeNs - Math.clamp(maxAgeNs, 0, BoundLimits.MAX_RESENT_AGE_NS);
       long openTimeNs = Math.max(session.closedThroughNs, session.backlogStartNs);
       earliestTimeNs = Math.min(earliestTimeNs, Math.max(openTimeNs, oldestTimeNs));
-      // An order that was waiting at the leader can be a little below the horizon, and the leader
-      // clamps it. Any other order below the horizon is late.
-      timelyCount =
-          Math.clamp(
-              session.timelySequenceLimit - session.nextGatewaySequence, 0, frame.orderCount);
-      long floorNs = session.closedThroughNs - session.estimator.getResendToleranceNs();
-      earliestTimelyTimeNs = Math.min(earliestTimeNs, Math.max(floorNs, oldestTimeNs));
     }
     // The clock was not observed when resent orders were stamped, so only their age limits the
     // error.
     handoverBoundNs =
-        session.handover.isResending() ? Math.max(0, marketTimeNs - earliestTimelyTimeNs) : 0;
+        session.handover.isResending() ? Math.max(0, marketTimeNs - earliestTimeNs) : 0;
     if (session.hasWatermark && session.window.watermarkNs >= earliestTimeNs) {
       // A correction that has grown since the watermark does not make the orders after it late.
       // They are raised to the watermark, which is still open. See journal/window-closing.md.
@@ -126,8 +114,8 @@ final class OrderAdmission {
     int permittedCount =
         session.limits.admitOrders(frame.orderCount, countExpiredOrders(frame), nowNs);
     if (permittedCount == frame.orderCount
-        && findRefusalReason(frame.orderCount - 1, frame.minTimeOffsetNs) == null
-        && findRefusalReason(frame.orderCount - 1, frame.maxTimeOffsetNs) == null) {
+        && findRefusalReason(frame.minTimeOffsetNs) == null
+        && findRefusalReason(frame.maxTimeOffsetNs) == null) {
       acceptOrders(
           session,
           frame,
@@ -159,6 +147,12 @@ final class OrderAdmission {
   /** Tells the leader that the handover of a session, which may be closed, has ended. */
   void releaseHorizon(int gatewayId, long sessionId, long timeNs) {
     fragments.prepareWriter(timeNs).startRun(gatewayId, sessionId, 0, 0).addHandoverEnd();
+  }
+
+  /** Tells the leader that the orders below the session's next one went to the previous session. */
+  void reportSwitch(GatewaySession session, long timeNs) {
+    nowNs = timeNs;
+    startRun(session, 0).addSwitch(marketClock.toMarketTimeNs(timeNs));
   }
 
   /** Tells the leader that a session, which the log may have, has no connection any more. */
@@ -197,11 +191,10 @@ final class OrderAdmission {
     refuseOrders(session, count, session.deferredRefusalReason);
   }
 
-  private @Nullable RefusalReason findRefusalReason(int orderIndex, int timeOffsetNs) {
+  private @Nullable RefusalReason findRefusalReason(int timeOffsetNs) {
     long timeNs = baseTimeNs + timeOffsetNs;
-    if (isExpired(orderIndex, timeNs)) {
-      boolean wasPunctual = orderIndex < timelyCount || timeNs >= backlogStartNs;
-      return wasPunctual ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
+    if (timeNs < earliestTimeNs) {
+      return timeNs >= backlogStartNs ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
     }
     return timeNs > latestTimeNs ? RefusalReason.CLOCK_OUT_OF_RANGE : null;
   }
@@ -211,15 +204,11 @@ final class OrderAdmission {
     int count = 0;
     int position = frame.recordsOffset;
     while (count < frame.orderCount
-        && isExpired(count, baseTimeNs + OrderRecord.getTimeOffsetNs(frame.buffer, position))) {
+        && baseTimeNs + OrderRecord.getTimeOffsetNs(frame.buffer, position) < earliestTimeNs) {
       position += OrderRecord.getRecordLength(frame.buffer, position);
       count++;
     }
     return count;
-  }
-
-  private boolean isExpired(int orderIndex, long timeNs) {
-    return timeNs < earliestTimeNs && (orderIndex >= timelyCount || timeNs < earliestTimelyTimeNs);
   }
 
   /** Decides the first {@code orderCount} orders one by one, and groups equal decisions. */
@@ -232,10 +221,10 @@ final class OrderAdmission {
       int firstIndex = index;
       int minOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
       int maxOffsetNs = minOffsetNs;
-      RefusalReason reason = findRefusalReason(index, minOffsetNs);
+      RefusalReason reason = findRefusalReason(minOffsetNs);
       for (; index < orderCount; index++) {
         int timeOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
-        if (findRefusalReason(index, timeOffsetNs) != reason) {
+        if (findRefusalReason(timeOffsetNs) != reason) {
           break;
         }
         minOffsetNs = Math.min(minOffsetNs, timeOffsetNs);

@@ -101,6 +101,7 @@ final class ReplyWriter {
             .nextGatewaySequence(session.nextGatewaySequence)
             .firstUnconfirmedGatewaySequence(session.nextOutcomeSequence)
             .hasLease((short) (session.cancelsOnDisconnect ? 1 : 0))
+            .canSkip((short) (session.canSkip ? 1 : 0))
             .epoch(epoch);
     SessionDatagrams datagrams =
         keySource == null || session.isPublisher()

@@ -1,6 +1,5 @@
 package org.bilbrook.server.ingress;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,6 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
@@ -33,8 +33,8 @@ final class SessionTable {
   /** For the log's answer to a logon. Longer than a restart of all replicas. */
   private static final long PENDING_TIMEOUT_NS = SECONDS.toNanos(15);
 
-  /** The most time that a handover gets for the length of its backlog. */
-  private static final long MAX_RESEND_TIME_NS = MILLISECONDS.toNanos(100);
+  /** More orders than a worker can retain. */
+  private static final long MAX_SKIPPED_COUNT = 1 << 27;
 
   /**
    * A gateway in a reconnect loop would spend its firm's credit at every worker in turn, so its
@@ -104,7 +104,6 @@ final class SessionTable {
       Logon logon,
       Firm firm,
       GatewayLimits limits,
-      Handover.State requestedState,
       long connectTimeNs,
       long nowNs) {
     var session =
@@ -115,8 +114,7 @@ final class SessionTable {
             config.random().nextLong(1, Long.MAX_VALUE),
             limits,
             clocks.createEstimator(logon.gatewayId(), firm.id()),
-            closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)),
-            requestedState);
+            closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)));
     session.connectTimeNs = connectTimeNs;
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
@@ -187,7 +185,7 @@ final class SessionTable {
   /** Establishes the session that the log accepted, if it is still pending. */
   void establishSession(LogonAcceptedDecoder message, long nowNs) {
     GatewaySession session = sessionsById.get(message.sessionId());
-    if (session == null && message.isHandover() == Flag.YES) {
+    if (session == null && message.holdNs() > 0) {
       admission.releaseHorizon(message.gatewayId(), message.sessionId(), nowNs);
     }
     if (session == null) {
@@ -195,6 +193,9 @@ final class SessionTable {
       return;
     }
     if (session.isEstablished) {
+      if (message.holdNs() > 0 && !session.handover.isResending()) {
+        admission.releaseHorizon(session.gatewayId, session.sessionId, nowNs);
+      }
       return;
     }
     GatewaySession previous = establishedByGatewayId[session.gatewayId];
@@ -216,12 +217,11 @@ final class SessionTable {
     session.nextOutcomeSequence = message.firstUnconfirmedGatewaySequence();
     session.confirmedGatewaySequence = session.nextOutcomeSequence - 1;
     session.closedThroughNs = message.closedThroughNs();
-    session.timelySequenceLimit = message.timelySequenceLimit();
+    session.canSkip = message.canSkip() == Flag.YES;
     session.backlogStartNs = message.backlogStartNs();
-    if (message.isHandover() == Flag.YES) {
-      startHandover(session, nowNs);
-    } else {
-      session.handover.markSettled();
+    if (message.holdNs() > 0) {
+      session.handover.startResending(message.holdNs(), nowNs);
+      catchUp.recordOutage(nowNs);
     }
     session.lastFrameTimeNs = nowNs;
     session.pace.busyEndNs = nowNs + FramePacer.LEARNING_PERIOD_NS;
@@ -241,6 +241,20 @@ final class SessionTable {
     // The status goes first, so that the first frame has a timestamp to echo.
     replies.sendReply(session, nowNs);
     replies.sendLogonAccepted(session, leader.getEpoch());
+  }
+
+  /** Starts a session that overlaps another at {@code firstSequence}, from its first frame. */
+  void switchStream(GatewaySession session, long firstSequence, long nowNs) {
+    long skippedCount = firstSequence - session.nextGatewaySequence;
+    if (skippedCount < 0 || skippedCount > MAX_SKIPPED_COUNT) {
+      throw new FormatException(
+          "firstGatewaySequence is %d, expected %d or up to %d more"
+              .formatted(firstSequence, session.nextGatewaySequence, MAX_SKIPPED_COUNT));
+    }
+    session.canSkip = false;
+    session.limits.chargeOrders(skippedCount, nowNs);
+    session.nextGatewaySequence = firstSequence;
+    admission.reportSwitch(session, nowNs);
   }
 
   /**
@@ -316,7 +330,7 @@ final class SessionTable {
   void closeExpiredSessions(long drainTimeNs, long checkIntervalNs) {
     for (int index = sessions.size() - 1; index >= 0; index--) {
       GatewaySession session = sessions.get(index);
-      if (session.handover.checkExpiry(checkIntervalNs)) {
+      if (session.handover.checkExpiry(session.lastFrameTimeNs, drainTimeNs, checkIntervalNs)) {
         monitor.recordExpiredHandover(session, drainTimeNs);
         if (session.nextGatewaySequence == session.logonGatewaySequence) {
           // The gateway has resent nothing within the timeout, so its orders are late.
@@ -341,7 +355,8 @@ final class SessionTable {
   /** Asks each gateway, once, to move to another ingress. */
   void requestMoves(long nowNs) {
     for (GatewaySession session : List.copyOf(sessions)) {
-      if (session.handover.tryStartLeaving()) {
+      if (session.isEstablished && !session.isMoveRequested && !session.handover.isResending()) {
+        session.isMoveRequested = true;
         replies.sendMove(session.connection);
         monitor.recordMove("away: this ingress is slow or stopping");
       } else if (!session.isEstablished
@@ -385,11 +400,12 @@ final class SessionTable {
     endHandover(session, session.lastFrameTimeNs);
     if (session.isEstablished) {
       establishedByGatewayId[session.gatewayId] = null;
+      admission.flushDeferredRefusals(session, leader.getNowNs());
       reportAllowance(session, leader.getNowNs());
       session.limits.endSession(session.nextGatewaySequence);
       reportConfirmation(session);
     }
-    if (session.cancelsOnDisconnect) {
+    if (session.isEstablished || session.cancelsOnDisconnect) {
       admission.reportDisconnect(session.gatewayId, session.sessionId, leader.getNowNs());
     }
     return true;
@@ -405,21 +421,6 @@ final class SessionTable {
       long watermarkNs = config.marketClock().toMarketTimeNs(nowNs) - slackNs / 2;
       session.window.advanceWatermark(watermarkNs, 2 * slackNs, 0, watermarkNs);
     }
-  }
-
-  /** A gateway that left a failed or stopping worker has more to resend than a returning one. */
-  private void startHandover(GatewaySession session, long nowNs) {
-    IngressSettings settings = config.settings();
-    long timeoutNs =
-        Math.max(
-            Math.min(settings.maxSharedStallNs(), settings.silenceTimeoutNs() / 3),
-            2 * config.clockSettings().maxWindowNs());
-    if (session.handover.getState() != Handover.State.RETURNING) {
-      long backlogNs = config.marketClock().toMarketTimeNs(nowNs) - session.closedThroughNs;
-      timeoutNs += Math.clamp(backlogNs, 0, MAX_RESEND_TIME_NS);
-      catchUp.recordOutage(nowNs);
-    }
-    session.handover.startResending(timeoutNs);
   }
 
   private void endHandover(GatewaySession session, long nowNs) {

@@ -13,14 +13,13 @@ import org.bilbrook.transport.Connection;
 
 /**
  * A worker's authenticated connections without a session, at most one for each gateway. After an
- * outage it requests the gateways that prefer this worker to move back. Any gateway can claim that,
- * and a handover stalls the market, so each gets at most one Move for each outage. See
- * journal/gateway-handover.md.
+ * outage it requests the gateways that prefer this worker to move back. Each gets one Move for each
+ * outage. See journal/gateway-handover.md.
  */
 final class StandbyTable {
   private static final long HEARTBEAT_INTERVAL_NS = GatewayClockEstimator.STANDBY_INTERVAL_NS;
 
-  /** Each handover stalls the market, so all workers send Move at multiples of this market time. */
+  /** Workers send Move at multiples of this market time. */
   private static final long ROUND_NS = MILLISECONDS.toNanos(500);
 
   /** Doubles in each round, so that a restarted process compiles its code under a light load. */
@@ -39,7 +38,6 @@ final class StandbyTable {
 
     long heartbeatDueNs;
     long moveDeadlineNs;
-    Handover.State requestedState = Handover.State.UNREQUESTED;
 
     Standby(Connection connection, StandbyRequest request, Firm firm) {
       this.connection = connection;
@@ -92,30 +90,17 @@ final class StandbyTable {
     standbys.removeIf(standby -> standby.connection.equals(connection));
   }
 
-  /** Returns the initial state for a logon of {@code gatewayId} on {@code connection}. */
-  Handover.State getRequestedState(Connection connection, int gatewayId, long nowNs) {
-    for (Standby standby : standbys) {
-      if (standby.connection.equals(connection)
-          && standby.request.gatewayId() == gatewayId
-          && nowNs - standby.moveDeadlineNs < 0) {
-        return standby.requestedState;
-      }
-    }
-    return Handover.State.UNREQUESTED;
-  }
-
   /** Requests a gateway to leave its worker, unless a request is pending. */
   void requestEvacuation(int gatewayId, long nowNs) {
     for (Standby standby : standbys) {
       if (standby.request.gatewayId() == gatewayId && nowNs - standby.moveDeadlineNs >= 0) {
-        sendMove(standby, Handover.State.EVACUATING, nowNs);
+        sendMove(standby, nowNs);
         monitor.recordMove("here: the leader finds their worker silent, slow or stopping");
       }
     }
   }
 
-  private void sendMove(Standby standby, Handover.State requestedState, long nowNs) {
-    standby.requestedState = requestedState;
+  private void sendMove(Standby standby, long nowNs) {
     standby.moveDeadlineNs = ROUND_NS + nowNs;
     replies.sendMove(standby.connection);
   }
@@ -189,7 +174,7 @@ final class StandbyTable {
       int gatewayId = standby.request.gatewayId();
       if (standby.request.isPreferred() && !requestedGatewayIds.get(gatewayId)) {
         requestedGatewayIds.set(gatewayId);
-        sendMove(standby, Handover.State.RETURNING, nowNs);
+        sendMove(standby, nowNs);
         monitor.recordMove("back: they prefer this worker, which has recovered");
         moveCount++;
       }

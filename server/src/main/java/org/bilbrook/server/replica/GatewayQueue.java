@@ -25,7 +25,6 @@ final class GatewayQueue {
   /** Includes the confirmations of earlier clients, which must not be logged. */
   private long maxConfirmedSequence;
 
-  private long timelySequenceLimit;
   private long maximaScanNumber;
   private int maxBoundNs;
   private int maxPayloadLength;
@@ -61,16 +60,6 @@ final class GatewayQueue {
     return nextInputSequence - 1 - maxConfirmedSequence;
   }
 
-  /** Returns the sequence number below which the discarded orders had arrived in their windows. */
-  long getTimelySequenceLimit() {
-    return timelySequenceLimit;
-  }
-
-  /** Call it when another client logs on, whose orders reuse the discarded sequence numbers. */
-  void clearTimelySequenceLimit() {
-    timelySequenceLimit = 0;
-  }
-
   long getConfirmedSequence() {
     return confirmedSequence;
   }
@@ -85,15 +74,6 @@ final class GatewayQueue {
 
   boolean isEmpty() {
     return firstRun == null;
-  }
-
-  boolean hasRefusal() {
-    for (Run run = firstRun; run != null; run = run.next) {
-      if (run.refusalReason != null) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns whether refusals are at the head, and so need not wait for any order. */
@@ -122,7 +102,8 @@ final class GatewayQueue {
   }
 
   /**
-   * Adds refusals to the last run if that holds refusals too, and returns whether it did.
+   * Adds refusals to the last run if that holds refusals of the same source, and returns whether it
+   * did.
    *
    * @param isOverloaded merges refusals even if their reasons differ, as {@code OVERLOADED}, or if
    *     their rate limits differ, without a limit
@@ -132,10 +113,12 @@ final class GatewayQueue {
       RefusalReason reason,
       long maxOrdersPerSecond,
       int firmGatewayCount,
+      FragmentProgress progress,
       boolean isOverloaded) {
     Run last = lastRun;
     if (last == null
         || last.refusalReason == null
+        || !progress.equals(last.progress)
         || last.undecidedCount > Integer.MAX_VALUE - count) {
       return false;
     }
@@ -156,15 +139,6 @@ final class GatewayQueue {
 
   /** Discards every order without an outcome. */
   void clear() {
-    long sequenceLimit = nextOutcomeSequence;
-    for (Run run = firstRun;
-        run != null && run.refusalReason != RefusalReason.WINDOW_CLOSED;
-        run = run.next) {
-      sequenceLimit += run.undecidedCount;
-      if (run.refusalReason == null) {
-        timelySequenceLimit = Math.max(timelySequenceLimit, sequenceLimit);
-      }
-    }
     for (; firstRun != null; firstRun = firstRun.next) {
       firstRun.isFinished = true;
     }

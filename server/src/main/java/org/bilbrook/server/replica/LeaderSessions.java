@@ -62,6 +62,17 @@ final class LeaderSessions {
     return sources.getLast();
   }
 
+  /** Returns null for a link that was meant for an earlier leadership of this replica. */
+  @Nullable Source findResumedSource(SourceLink link) {
+    Source source = getSource(link.getSourceId());
+    return link.equals(source.link) ? source : null;
+  }
+
+  /** Returns whether some source could take the gateways of another. */
+  boolean hasStayingSource() {
+    return sources.stream().anyMatch(source -> source.link != null && !source.isLeaving());
+  }
+
   List<Integer> findGatewayIds(Source source) {
     return IntStream.range(0, sessions.length)
         .filter(gatewayId -> sessions[gatewayId].isOpenOn(source.sourceId))

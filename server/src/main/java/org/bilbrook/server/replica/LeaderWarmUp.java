@@ -11,7 +11,6 @@ import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
-import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
@@ -124,10 +123,10 @@ final class LeaderWarmUp {
             .sessionId(SESSION_ID)
             .clientInstanceId(1)
             .attempt(attempt)
-            .isReconnect(Flag.NO)
+            .isReconnect(attempt > 1 ? Flag.YES : Flag.NO)
             .cancelsOnDisconnect(Flag.NO)
             .connectTimeNs(0)
-            .handoverCause(HandoverCause.MOVE_REQUEST)
+            .isPublisher(Flag.NO)
             .limit());
   }
 

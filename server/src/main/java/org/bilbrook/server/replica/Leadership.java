@@ -277,7 +277,7 @@ final class Leadership {
       writer.writeOrders(closedThroughNs);
       wasBatchFull = merger.hasOrders() && merger.getMinOpenTimeNs() < closedThroughNs;
       isMergeDue = wasBatchFull;
-      sources.updateFlowControl();
+      sources.onOrdersWritten();
     }
     if (writer.writeControlRecords(halt, histories, document, topology)
         || proposals.hasReleaseActions()) {

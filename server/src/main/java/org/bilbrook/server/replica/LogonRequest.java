@@ -1,13 +1,11 @@
 package org.bilbrook.server.replica;
 
 import org.bilbrook.protocol.sbe.sequencer.Flag;
-import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 
 /**
  * A source's request to log a gateway on.
  *
- * @param sourceTimeNs the time through which the requesting source had closed
  * @param connectTimeNs the market time at which the source accepted the connection
  * @param receiveTimeNs the market time at which the leader received the request
  */
@@ -18,14 +16,12 @@ record LogonRequest(
     long clientInstanceId,
     long attempt,
     boolean isReconnect,
-    HandoverCause handoverCause,
-    long sourceTimeNs,
+    boolean isPublisher,
     boolean cancelsOnDisconnect,
     long connectTimeNs,
     long receiveTimeNs) {
 
-  static LogonRequest decode(
-      SourceLink link, LogonRequestDecoder decoder, long sourceTimeNs, long receiveTimeNs) {
+  static LogonRequest decode(SourceLink link, LogonRequestDecoder decoder, long receiveTimeNs) {
     return new LogonRequest(
         link,
         decoder.gatewayId(),
@@ -33,8 +29,7 @@ record LogonRequest(
         decoder.clientInstanceId(),
         decoder.attempt(),
         decoder.isReconnect() == Flag.YES,
-        decoder.handoverCause(),
-        sourceTimeNs,
+        decoder.isPublisher() == Flag.YES,
         decoder.cancelsOnDisconnect() == Flag.YES,
         Math.min(decoder.connectTimeNs(), receiveTimeNs),
         receiveTimeNs);
@@ -54,8 +49,7 @@ record LogonRequest(
             clientInstanceId,
             attempt,
             isReconnect,
-            handoverCause,
-            sourceTimeNs,
+            isPublisher,
             cancelsOnDisconnect,
             Math.min(connectTimeNs, marketTimeNs),
             marketTimeNs);

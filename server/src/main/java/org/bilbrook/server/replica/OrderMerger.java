@@ -182,18 +182,6 @@ final class OrderMerger {
     return queues[gatewayId].getUnconfirmedCount();
   }
 
-  boolean hasQueuedRefusal(int gatewayId) {
-    return queues[gatewayId].hasRefusal();
-  }
-
-  long getTimelySequenceLimit(int gatewayId) {
-    return queues[gatewayId].getTimelySequenceLimit();
-  }
-
-  void clearTimelySequenceLimit(int gatewayId) {
-    queues[gatewayId].clearTimelySequenceLimit();
-  }
-
   long getNextOutcomeSequence(int gatewayId) {
     return queues[gatewayId].getNextOutcomeSequence();
   }
@@ -236,30 +224,64 @@ final class OrderMerger {
     } else {
       reason = hasOrders ? RefusalReason.HALTED : RefusalReason.fromCode(header.refusalReason());
     }
-    Run run;
     if (reason == null) {
-      run = addAccepted(header, recordsOffset, (int) knownCount);
-    } else {
+      appendRun(
+          queue, addAccepted(header, recordsOffset, (int) knownCount), progress, fragmentNumber);
+    } else if (reason == RefusalReason.RATE_LIMITED) {
       // See FragmentWriter.addRateLimitRefusals.
-      long maxOrdersPerSecond = reason == RefusalReason.RATE_LIMITED ? header.baseStampNs() : 0;
-      int firmGatewayCount = reason == RefusalReason.RATE_LIMITED ? header.boundNs() : 0;
-      if (queue.tryExtendRefusals(
+      addRefusals(
+          queue,
           newCount,
           reason,
-          maxOrdersPerSecond,
-          firmGatewayCount,
-          runs.getCount() > MAX_DISTINCT_RUN_COUNT)) {
-        return true;
-      }
-      run = runs.addRun(queue.getGatewayId(), reason, newCount);
+          header.baseStampNs(),
+          header.boundNs(),
+          progress,
+          fragmentNumber);
+    } else {
+      addRefusals(queue, newCount, reason, 0, 0, progress, fragmentNumber);
+    }
+    return true;
+  }
+
+  /** Refuses the orders below {@code endSequence} that are not queued. */
+  void refuseMissingOrders(
+      int gatewayId,
+      long endSequence,
+      RefusalReason reason,
+      FragmentProgress progress,
+      long fragmentNumber) {
+    GatewayQueue queue = queues[gatewayId];
+    long count = endSequence - queue.getNextInputSequence();
+    if (count > 0) {
+      addRefusals(
+          queue, Math.clamp(count, 0, Integer.MAX_VALUE), reason, 0, 0, progress, fragmentNumber);
+    }
+  }
+
+  private void addRefusals(
+      GatewayQueue queue,
+      int count,
+      RefusalReason reason,
+      long maxOrdersPerSecond,
+      int firmGatewayCount,
+      FragmentProgress progress,
+      long fragmentNumber) {
+    boolean isOverloaded = runs.getCount() > MAX_DISTINCT_RUN_COUNT;
+    if (!queue.tryExtendRefusals(
+        count, reason, maxOrdersPerSecond, firmGatewayCount, progress, isOverloaded)) {
+      Run run = runs.addRun(queue.getGatewayId(), reason, count);
       run.maxOrdersPerSecond = maxOrdersPerSecond;
       run.firmGatewayCount = firmGatewayCount;
       listQueue(queue);
+      appendRun(queue, run, progress, fragmentNumber);
     }
+  }
+
+  private static void appendRun(
+      GatewayQueue queue, Run run, FragmentProgress progress, long fragmentNumber) {
     run.progress = progress;
     run.fragmentNumber = fragmentNumber;
     queue.addRun(run);
-    return true;
   }
 
   /**

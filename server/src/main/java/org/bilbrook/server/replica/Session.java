@@ -9,6 +9,7 @@ import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
  *
  * @param firstConnectTimeNs the market time at which the client instance connected for its first
  *     logged logon, or 0 if the record is older than version 3
+ * @param predecessor the client's previous session, while its orders may lack outcomes
  */
 record Session(
     int sourceId,
@@ -17,7 +18,12 @@ record Session(
     long clientInstanceId,
     long firstConnectTimeNs,
     long attempt,
-    EndState endState) {
+    EndState endState,
+    Predecessor predecessor) {
+  record Predecessor(int sourceId, long incarnation, long sessionId) {
+    static final Predecessor NONE = new Predecessor(0, 0, 0);
+  }
+
   /** Whether the feed must still get the end of this client's session. The ordinals are stored. */
   enum EndState {
     NONE,
@@ -25,7 +31,7 @@ record Session(
     DISCONNECTED
   }
 
-  static final Session NONE = new Session(0, 0, 0, 0, 0, 0, EndState.NONE);
+  static final Session NONE = new Session(0, 0, 0, 0, 0, 0, EndState.NONE, Predecessor.NONE);
 
   static Session decode(SessionRecordDecoder decoder) {
     return new Session(
@@ -37,7 +43,13 @@ record Session(
             ? 0
             : decoder.firstConnectTimeNs(),
         decoder.attempt(),
-        decoder.actingVersion() == 1 ? EndState.NONE : EndState.values()[decoder.endState()]);
+        decoder.actingVersion() == 1 ? EndState.NONE : EndState.values()[decoder.endState()],
+        decoder.actingVersion() < SessionRecordDecoder.predecessorSessionIdSinceVersion()
+            ? Predecessor.NONE
+            : new Predecessor(
+                decoder.predecessorSourceId(),
+                decoder.predecessorIncarnation(),
+                decoder.predecessorSessionId()));
   }
 
   @SuppressWarnings("EnumOrdinal") // The schema defines the same order.
@@ -50,6 +62,9 @@ record Session(
         .clientInstanceId(clientInstanceId)
         .firstConnectTimeNs(firstConnectTimeNs)
         .attempt(attempt)
+        .predecessorSourceId(predecessor.sourceId)
+        .predecessorIncarnation(predecessor.incarnation)
+        .predecessorSessionId(predecessor.sessionId)
         .endState((short) endState.ordinal());
   }
 
@@ -63,7 +78,14 @@ record Session(
 
   Session toClosed() {
     return new Session(
-            sourceId, incarnation, 0, clientInstanceId, firstConnectTimeNs, attempt, endState)
+            sourceId,
+            incarnation,
+            0,
+            clientInstanceId,
+            firstConnectTimeNs,
+            attempt,
+            endState,
+            Predecessor.NONE)
         .toDisconnected();
   }
 
@@ -74,6 +96,38 @@ record Session(
 
   Session withEndState(EndState newState) {
     return new Session(
-        sourceId, incarnation, sessionId, clientInstanceId, firstConnectTimeNs, attempt, newState);
+        sourceId,
+        incarnation,
+        sessionId,
+        clientInstanceId,
+        firstConnectTimeNs,
+        attempt,
+        newState,
+        predecessor);
+  }
+
+  Predecessor toPredecessor() {
+    return new Predecessor(sourceId, incarnation, sessionId);
+  }
+
+  Session withoutPredecessor() {
+    return withIdentity(toPredecessor());
+  }
+
+  /** Returns the client's state with the predecessor as its only session. */
+  Session revertToPredecessor() {
+    return withIdentity(predecessor);
+  }
+
+  private Session withIdentity(Predecessor identity) {
+    return new Session(
+        identity.sourceId,
+        identity.incarnation,
+        identity.sessionId,
+        clientInstanceId,
+        firstConnectTimeNs,
+        attempt,
+        endState,
+        Predecessor.NONE);
   }
 }

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica;
 
+import org.bilbrook.core.ordering.BoundLimits;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows about one ingress worker. */
@@ -21,7 +22,15 @@ final class Source {
   FragmentProgress progress = new FragmentProgress();
   long incarnation;
   long closedThroughNs = Long.MIN_VALUE;
+
+  /** The sessions for whose orders the market waits, including {@link #predecessorCount}. */
   int sessionCount;
+
+  /** The sessions whose gateways have moved on, and whose last orders have not arrived. */
+  int predecessorCount;
+
+  /** The market time at which the last fragment arrived. */
+  long fragmentTimeNs;
 
   /** The market time of the last resumption. Fragments below it were retained in an outage. */
   long resumeTimeNs;
@@ -43,7 +52,7 @@ final class Source {
 
   private long sinceFragmentNs = Long.MAX_VALUE / 2;
 
-  /** The sum of {@link #recordAvoidableLag} in the current exclusion. */
+  /** The sum of {@link #recordLag} in the current exclusion. */
   private long excludedNs;
 
   /** For how long the leader has waited for a fragment. */
@@ -55,8 +64,20 @@ final class Source {
   /** The part of {@link #sinceDepartureNs} since the link closed. */
   private long disconnectedNs;
 
+  /** For how long {@link #hasFailed} has been true. */
+  private long failedNs;
+
+  /** {@link #closedThroughNs} at the last {@link #recordLag}. */
+  private long laggedThroughNs;
+
+  /** Whether the excluded source is so far behind that resending is faster than waiting. */
+  private boolean isOverdue;
+
   private boolean isSuspected;
   private boolean isSuspicionReported;
+
+  /** Whether the current failure has interrupted a gateway's move, which must then log on again. */
+  private boolean hasInterruptedMove;
 
   /** Unlike {@link #isSuspected}, this also holds without a session, as after an eviction. */
   private boolean isSilent;
@@ -107,12 +128,26 @@ final class Source {
   }
 
   boolean isAvailable() {
-    return !isSuspected && !isSilent && !isLinkClosed() && !isDraining();
+    return !isUnreachable() && !isDraining();
+  }
+
+  boolean isUnreachable() {
+    return isSuspected || isSilent || isLinkClosed();
+  }
+
+  /** Returns whether the source's pending orders must be resent, instead of awaited. */
+  boolean hasFailed() {
+    return isOverdue || (isSuspected && silentNs > graceNs);
+  }
+
+  /** Returns what remains of the one hold for this failure, but enough for one resend. */
+  long computeHoldNs(long timeoutNs) {
+    return Math.max(timeoutNs - failedNs, timeoutNs / SHORT_TIMEOUT_DIVISOR);
   }
 
   /** Returns whether the other sources must request this source's gateways to move. */
   boolean isDisplacingGateways() {
-    return mustEvacuate() || (isSuspected && silentNs > graceNs);
+    return mustEvacuate() || hasFailed();
   }
 
   boolean mustEvacuate() {
@@ -138,11 +173,33 @@ final class Source {
   void recordLiveness() {
     sinceFragmentNs = 0;
     silentNs = 0;
+    hasInterruptedMove = false;
   }
 
-  /** Adds time in which the excluded source lagged while another could take its gateways. */
-  void recordAvoidableLag(long elapsedNs) {
-    excludedNs += elapsedNs;
+  /**
+   * Adds time in which an excluded source lagged. One that has only predecessors left is charged
+   * only as far as it falls further behind.
+   *
+   * @param isAvoidable whether it is excluded and lags, while another could take its gateways
+   */
+  void recordLag(boolean isAvoidable, long elapsedNs, long marketTimeNs, long timeoutNs) {
+    long throughNs = Math.max(0, closedThroughNs);
+    long advanceNs = sessionCount > predecessorCount ? 0 : throughNs - laggedThroughNs;
+    laggedThroughNs = throughNs;
+    excludedNs = Math.max(0, excludedNs + (isAvoidable ? elapsedNs : 0) - advanceNs);
+    long lagNs = marketTimeNs - throughNs;
+    isOverdue =
+        isAvoidable
+            && !isPaused
+            && lagNs > timeoutNs / 2
+            && lagNs < BoundLimits.MAX_RESENT_AGE_NS / 2;
+    failedNs = hasFailed() ? failedNs + elapsedNs : 0;
+  }
+
+  /** Records that a gateway must repeat its move, so that the eviction waits for it. */
+  void recordInterruptedMove() {
+    hasInterruptedMove = true;
+    recordDeparture();
   }
 
   /** Records that one of the source's gateways has logged on again. */
@@ -212,8 +269,8 @@ final class Source {
     boolean isOverdue =
         silentNs > silenceTimeoutNs + extensionNs || disconnectedNs > shortTimeoutNs;
     return (isOverdue && silentNs > graceNs + shortTimeoutNs)
-        || excludedNs > 2 * timeoutNs
-        || (disconnectedNs > 0 && isDraining());
+        || excludedNs > 2 * timeoutNs + graceNs
+        || (disconnectedNs > 0 && isDraining() && !hasInterruptedMove);
   }
 
   void setPaused(boolean shouldPause) {

@@ -1,6 +1,6 @@
 package org.bilbrook.server.replica;
 
-import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayList;
@@ -139,12 +139,11 @@ final class SourceLink {
         message, encoder.leaderTerm(leaderTerm).epoch(epoch).nextSequence(nextSequence).limit());
   }
 
-  void sendSourceAccepted(long term, List<Integer> gatewayIds, LeaderSessions sessions) {
+  void sendSourceAccepted(long term, Map<Long, Integer> gatewayIdsBySession) {
     var encoder = new SourceAcceptedEncoder().wrapAndApplyHeader(message, 0, header).term(term);
-    var group = encoder.sessionsCount(gatewayIds.size());
-    for (int gatewayId : gatewayIds) {
-      group.next().gatewayId(gatewayId).sessionId(sessions.getSession(gatewayId).sessionId());
-    }
+    var group = encoder.sessionsCount(gatewayIdsBySession.size());
+    gatewayIdsBySession.forEach(
+        (sessionId, gatewayId) -> group.next().gatewayId(gatewayId).sessionId(sessionId));
     sendMessage(message, encoder.limit());
     resolvedFragmentNumber = 0;
     sentFragmentNumber = 0;
@@ -157,9 +156,9 @@ final class SourceLink {
       long nextGatewaySequence,
       long firstUnconfirmedSequence,
       long closedThroughNs,
-      long timelySequenceLimit,
       long backlogStartNs,
-      boolean isHandover,
+      long holdNs,
+      boolean canSkip,
       OrderAllowance allowance,
       byte[] summary) {
     flushOutcomes();
@@ -171,9 +170,9 @@ final class SourceLink {
             .nextGatewaySequence(nextGatewaySequence)
             .firstUnconfirmedGatewaySequence(firstUnconfirmedSequence)
             .closedThroughNs(closedThroughNs)
-            .timelySequenceLimit(timelySequenceLimit)
+            .holdNs(holdNs)
             .backlogStartNs(backlogStartNs)
-            .isHandover(isHandover ? Flag.YES : Flag.NO)
+            .canSkip(canSkip ? Flag.YES : Flag.NO)
             .allowanceSequenceLimit(allowance.sequenceLimit())
             .allowanceTimeNs(allowance.timeNs())
             .putSummary(summary, 0, summary.length);

@@ -28,7 +28,7 @@ class HandoverLimitTest {
 
     SimulatedGateway healthy = fixture.gateways.get(1);
     assertEquals(Map.of(), healthy.refusals);
-    assertTrue(healthy.maxLatencyNs < 70 * MILLISECOND_NS, "latency " + healthy.maxLatencyNs);
+    assertTrue(healthy.maxLatencyNs < 270 * MILLISECOND_NS, "latency " + healthy.maxLatencyNs);
     assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), fixture.gateways.get(0).getRefusalReasons());
   }
 

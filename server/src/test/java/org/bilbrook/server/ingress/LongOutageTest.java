@@ -162,7 +162,6 @@ class LongOutageTest {
 
   /** One worker resends its fragments at 300 kB/s, so it lags behind the other. */
   @Test
-  @ExpectedFailure("journal/bug-refusals-after-long-outage.md")
   void refusesNothingWhenOneIngressCatchesUpSlowly() {
     var fixture = new OrderEntryFixture(2);
     HandoverSupport.startTrading(fixture, 2);

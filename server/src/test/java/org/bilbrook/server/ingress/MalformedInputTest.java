@@ -92,7 +92,7 @@ class MalformedInputTest {
     List<RawGateway> others =
         Stream.iterate(0, index -> index + 1)
             .limit(4095)
-            .map(index -> new RawGateway(fixture, "raw" + index % 8))
+            .map(index -> new RawGateway(fixture, "raw" + index % 8, "ingress0"))
             .toList();
     fixture.runMilliseconds(2);
     assertFalse(oldest.connection.isClosed());

@@ -3,10 +3,13 @@ package org.bilbrook.server.ingress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.DatagramSender;
@@ -22,7 +25,9 @@ final class RawGateway implements ConnectionHandler {
 
   final SimulatedNetwork network;
   final Connection connection;
+  final Map<Long, String> outcomes = new TreeMap<>();
   long nextGatewaySequence;
+  boolean canSkip;
   int outcomesMessageCount;
   int messageCount;
   int moveCount;
@@ -38,13 +43,18 @@ final class RawGateway implements ConnectionHandler {
   private long echoReceiveTimeNs;
 
   RawGateway(OrderEntryFixture fixture) {
-    this(fixture, "raw");
+    this(fixture, "ingress0");
   }
 
-  RawGateway(OrderEntryFixture fixture, String host) {
+  RawGateway(OrderEntryFixture fixture, String ingressHost) {
+    this(fixture, "raw", ingressHost);
+  }
+
+  RawGateway(OrderEntryFixture fixture, String host, String ingressHost) {
     this.fixture = fixture;
     network = fixture.simulation.createAnonymousNetwork(host);
-    connection = network.connect(OrderEntryFixture.createAddress("ingress0"), Security.PLAIN, this);
+    connection =
+        network.connect(OrderEntryFixture.createAddress(ingressHost), Security.PLAIN, this);
   }
 
   static ByteBuffer createLogon(int gatewayId, long instanceId) {
@@ -120,6 +130,7 @@ final class RawGateway implements ConnectionHandler {
     switch (buffer.getShort(offset + 2)) {
       case 10 -> {
         nextGatewaySequence = buffer.getLong(offset + 8);
+        canSkip = buffer.getByte(offset + 53) == 1;
         byte[] key = new byte[16];
         buffer.getBytes(offset + 36, key);
         cipher = new DatagramCipher(gatewayId, buffer.getInt(offset + 32), key);
@@ -128,7 +139,18 @@ final class RawGateway implements ConnectionHandler {
         echoNs = buffer.getLong(offset + 8);
         echoReceiveTimeNs = receiveTimeNs;
       }
-      case 12 -> outcomesMessageCount++;
+      case 12 -> {
+        outcomesMessageCount++;
+        var block = new OutcomeBlock();
+        for (int position = offset + 8; position < offset + length; position += block.getLength()) {
+          block.wrap(buffer, position);
+          for (int index = 0; index < Math.min(block.getCount(), 1000); index++) {
+            outcomes.put(
+                block.getFirstGatewaySequence() + index,
+                block.isRefusal() ? block.getRefusalReason().name() : "ACKNOWLEDGED");
+          }
+        }
+      }
       case 14, 16, 18, 20 -> {}
       case 15 -> moveCount++;
       default -> {

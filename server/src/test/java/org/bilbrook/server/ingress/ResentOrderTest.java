@@ -121,7 +121,7 @@ class ResentOrderTest {
     assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
   }
 
-  /** The worker's stalls do not count toward its timeout, so the leader's hold expires first. */
+  /** The worker's stalls do not extend the hold for a gateway that sends nothing. */
   @Test
   void refusesOrdersThatAreResentAfterLeaderHasEndedItsHold() {
     startTrading(fixture, 2);
@@ -146,7 +146,8 @@ class ResentOrderTest {
 
     assertTrue(endSequence > firstResentSequence + 100);
     for (long sequence = firstResentSequence; sequence < endSequence; sequence++) {
-      assertEquals(RefusalReason.OVERLOADED, gateway.refusals.get(sequence), "order " + sequence);
+      assertEquals(
+          RefusalReason.WINDOW_CLOSED, gateway.refusals.get(sequence), "order " + sequence);
     }
     assertNoClampedOrder(0);
   }

@@ -4,7 +4,6 @@ import static org.bilbrook.server.replica.SequencerFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Set;
-import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,7 +18,7 @@ class LogonBeforeMarketTimeTest {
     fixture.unsynchronizedErrorNs = clockErrorMs * MILLISECOND_NS;
     fixture.replaceLeader(false);
     fixture.awaitResumption();
-    source.handoverCause = HandoverCause.PREVIOUS_SOURCE;
+    source.isPublisher = false;
     source.requestLogon(0, 2, 1, 2);
     fixture.runMilliseconds(5);
 

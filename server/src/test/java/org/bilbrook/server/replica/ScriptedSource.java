@@ -19,7 +19,6 @@ import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
-import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.protocol.sbe.sequencer.LimitedGatewaysDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
@@ -52,7 +51,7 @@ final class ScriptedSource implements ConnectionHandler {
   final Map<Long, Long> nextSequencesBySession = new HashMap<>();
   final Map<Long, CloseReason> closeReasonsBySession = new HashMap<>();
   final TreeMap<Long, byte[]> retainedFragments = new TreeMap<>();
-  HandoverCause handoverCause = HandoverCause.NONE;
+  boolean isPublisher = true;
   boolean cancelsOnDisconnect;
   boolean hasReceivedFit;
   long correctionNs = 7;
@@ -118,7 +117,7 @@ final class ScriptedSource implements ConnectionHandler {
             .sessionId(sessionId)
             .clientInstanceId(instanceId)
             .attempt(attempt)
-            .handoverCause(handoverCause)
+            .isPublisher(isPublisher ? Flag.YES : Flag.NO)
             .cancelsOnDisconnect(cancelsOnDisconnect ? Flag.YES : Flag.NO)
             .connectTimeNs(0)
             .isReconnect(attempt > 1 ? Flag.YES : Flag.NO);

@@ -22,7 +22,6 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
-import org.bilbrook.protocol.sbe.sequencer.HandoverCause;
 import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.replica.ScriptedSource.OrderId;
 import org.bilbrook.server.replica.ScriptedSource.RateLimit;
@@ -199,7 +198,7 @@ class SequencerTest {
   @Test
   void defersOnlyTheLatestLogonOfEachGateway() {
     second.closeThrough(timeNs);
-    second.handoverCause = HandoverCause.PREVIOUS_SOURCE;
+    second.isPublisher = false;
     second.requestLogon(0, 70, 1, 2);
     second.requestLogon(0, 72, 1, 4);
     second.requestLogon(0, 71, 1, 3);

@@ -22,7 +22,15 @@ class StoredSessionTest {
         new SessionRecordDecoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderDecoder());
 
     assertEquals(
-        new Session(1, 2, 3, 4, firstConnectTimeNs, 5, Session.EndState.CONNECTED),
+        new Session(
+            1,
+            2,
+            3,
+            4,
+            firstConnectTimeNs,
+            5,
+            Session.EndState.CONNECTED,
+            Session.Predecessor.NONE),
         Session.decode(decoder));
   }
 }

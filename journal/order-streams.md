@@ -1,0 +1,39 @@
+# A client's orders form one stream
+
+## Problem
+
+A logon discarded the gateway's pending orders, and the gateway resent them while the leader held the whole market. Every move did that, also a
+drain or a return. Four mechanisms repaired the damage: a deferral while the old worker had a backlog, a range of discarded orders that could be raised to
+the horizon, a timer at the worker, and another at the leader. Orders were still refused: 4,451 in `LongOutageTest.refusesNothingWhenOneIngressCatchesUpSlowly`.
+
+## Design
+
+- **The queue belongs to the client instance.** A reconnection continues at the first order that the leader lacks.
+- **The previous session keeps delivering.** The new session's first frame names its first order. The leader buffers the new runs until the old
+  session has ended, has delivered the order before an accepted one, or has closed the slot of that first frame. It refuses what is missing then, so
+  a firm that skips orders on purpose delays nobody.
+- **The log names the predecessor** until its orders have outcomes. Otherwise the next leader would ignore its retained fragments.
+- **If the predecessor's worker fails,** the leader makes it the session again and closes the new one. The next logon is an ordinary handover.
+  The same reversal undoes a move that the client abandons.
+- **One hold, with one timer.** The leader tells the worker how much of `eviction_timeout` remains, and the worker ends the hold in line with its runs.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| The switch number in `Logon` | The client must trade on the old connection until the acceptance, so it does not know the number yet |
+| Always resend, and skip the duplicates | Behind a backlog of seconds, the resend would make the new orders late. It still works, for clients that ignore `canSkip` |
+| Stop reading the new worker at a gap, instead of buffering | Two gateways that swap workers can block each other |
+| Hold the horizon while runs are buffered | A firm could stall the market at each logon. Without a hold, only its own next orders can be raised |
+| Await a drained worker however slow it is | A link at a tenth of the needed rate would stop the market for ten times the detection. Between 125 and 400 ms behind, its gateways resend |
+| The hold's timer at the leader | Without a leader it would not run, and a gateway could backdate by 800 ms |
+
+## What went wrong
+
+- A reversal renewed a dead client's lease for good, because its predecessor had already reported the disconnection. A session that has ended is no longer awaited.
+- The worker's timer first ignored its own stalls, and a silent gateway was then awaited for 400 ms. It now ignores them only while frames arrive.
+- A drained worker that was catching up was evicted after 500 ms of lag. It now has the same grace as one that reconnects after a long outage.
+
+## Cost
+
+A gateway that logs on after a failure and then withholds its resend stops the market for 260 ms in the simulation, instead of under 70 ms.
