@@ -53,7 +53,12 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
   private static final int TRADING_CYCLE_COUNT = 2400;
 
   /** Ends before the moved gateways ask the draining worker for a standby connection. */
-  private static final int DRAINING_CYCLE_COUNT = 1600;
+  private static final int DRAINING_CYCLE_COUNT = 700;
+
+  /** The failing worker first reads nothing for this long, so that its gateways have a backlog. */
+  private static final int STALLED_CYCLE_COUNT = 200;
+
+  private static final int HANDOVER_CYCLE_COUNT = 700;
 
   private static final int MAX_PAYLOAD_LENGTH = 64;
   private static final long CLOCK_BOUND_NS = 50_000;
@@ -66,6 +71,7 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
   private final SecureRandom random = new SecureRandom();
   private final String token = UUID.randomUUID().toString();
   private final UnsafeBuffer payload = new UnsafeBuffer(new byte[MAX_PAYLOAD_LENGTH]);
+  private final List<Network> networks = new ArrayList<>();
   private final List<Agent> agents = new ArrayList<>();
   private final List<EmbeddedGatewayClient> gateways = new ArrayList<>();
   private final TlsMaterial material;
@@ -81,9 +87,9 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
   static long runWarmUp(TlsMaterial material) {
     var warmUp = new IngressWarmUp(material);
     LOG.info("Starting; the lines of this thread describe a private test market");
-    try (var network = new NioNetwork(warmUp.clock, Runnable::run)) {
-      network.setDatagramReaderFactory(BatchDatagramReader::createReader);
-      warmUp.runMarket(network);
+    try (NioNetwork network = warmUp.createNetwork();
+        NioNetwork failingNetwork = warmUp.createNetwork()) {
+      warmUp.runMarket(network, failingNetwork);
     } catch (Exception e) {
       LOG.warn("The warm-up ended early: {}", e.toString());
     }
@@ -108,12 +114,22 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
     return CLOCK_BOUND_NS;
   }
 
-  /** The first worker drains midway, which takes the paths of a handover. */
-  private void runMarket(Network network) throws Exception {
+  private NioNetwork createNetwork() {
+    var network = new NioNetwork(clock, Runnable::run);
+    network.setDatagramReaderFactory(BatchDatagramReader::createReader);
+    networks.add(network);
+    return network;
+  }
+
+  /** The first worker drains and the second fails, which takes the paths of both kinds of move. */
+  private void runMarket(Network network, NioNetwork failingNetwork) throws Exception {
     InetSocketAddress leaderAddress = startSequencer(network);
     List<IngressWorker> workers =
-        List.of(startWorker(network, 0, leaderAddress), startWorker(network, 1, leaderAddress));
-    runCycles(network, START_CYCLE_COUNT);
+        List.of(
+            startWorker(network, 0, leaderAddress),
+            startWorker(failingNetwork, 1, leaderAddress),
+            startWorker(network, 2, leaderAddress));
+    runCycles(START_CYCLE_COUNT);
     List<Endpoint> endpoints = workers.stream().map(IngressWarmUp::createEndpoint).toList();
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       GatewaySettings settings =
@@ -122,9 +138,14 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
           new EmbeddedGatewayClient(settings.withClockSource(this), network, this, random));
     }
     agents.addAll(gateways);
-    runCycles(network, TRADING_CYCLE_COUNT);
+    runCycles(TRADING_CYCLE_COUNT);
     workers.getFirst().requestDrain();
-    runCycles(network, DRAINING_CYCLE_COUNT);
+    runCycles(DRAINING_CYCLE_COUNT);
+    agents.remove(workers.get(1));
+    networks.remove(failingNetwork);
+    runCycles(STALLED_CYCLE_COUNT);
+    failingNetwork.close();
+    runCycles(HANDOVER_CYCLE_COUNT);
   }
 
   private InetSocketAddress startSequencer(Network network) {
@@ -172,10 +193,10 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
     return worker;
   }
 
-  private void runCycles(Network network, int cycleCount) throws Exception {
+  private void runCycles(int cycleCount) throws Exception {
     for (int cycle = 0; cycle < cycleCount; cycle++) {
       clock.advance(CYCLE_NS);
-      network.poll();
+      networks.forEach(Network::poll);
       for (EmbeddedGatewayClient gateway : gateways) {
         gateway.submit(payload, 0, cycle % MAX_PAYLOAD_LENGTH);
       }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class IngressWarmUpTest {
-  /** 24 gateways submit in each of 4,000 cycles, of which the last 1,600 follow a drain. */
+  /** 24 gateways submit in each of 4,000 cycles, of which the last 900 follow a failure. */
   @Test
   void acknowledgesOrdersBeforeAndAfterTheHandover(@TempDir Path directory) throws IOException {
     try (var ports = new PortAllocator()) {
@@ -20,7 +20,7 @@ class IngressWarmUpTest {
 
       long count = IngressWarmUp.runWarmUp(new CertificateStore(config).loadMaterial("ingress-1"));
 
-      assertTrue(count > 24 * 3000, "only " + count + " orders were acknowledged");
+      assertTrue(count > 24 * 3900, "only " + count + " orders were acknowledged");
     }
   }
 }

@@ -32,9 +32,8 @@ final class LeaderWarmUp {
   private static final int MAX_RUN_ORDER_COUNT = 12;
   private static final int MAX_PAYLOAD_LENGTH = 64;
   private static final int SLOT_NS = 500_000;
-  private static final long SESSION_ID = 1;
 
-  /** Each round starts with a handover of this many slots, which takes the paths of a backlog. */
+  /** Even rounds start with a handover of this many slots, and odd ones with a new session. */
   private static final int HANDOVER_SLOT_COUNT = 60;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -59,6 +58,7 @@ final class LeaderWarmUp {
   private final ConnectionHandler handler = sequencer.acceptSource(connection);
   private final long[] nextSequences = new long[GATEWAY_COUNT];
   private long fragmentNumber;
+  private long sessionId;
 
   private LeaderWarmUp() {
     Arrays.fill(nextSequences, 1);
@@ -90,13 +90,14 @@ final class LeaderWarmUp {
   }
 
   private void runRound(int round) {
+    sessionId = (round + 1) / 2;
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       sendClockSummary(gatewayId);
       requestLogon(gatewayId, round);
     }
     for (int slot = 0; slot < SLOTS_PER_ROUND; slot++) {
       clock.advance(SLOT_NS);
-      sendFragment(slot == HANDOVER_SLOT_COUNT);
+      sendFragment(slot);
       sequencer.doWork();
     }
   }
@@ -120,7 +121,7 @@ final class LeaderWarmUp {
         new LogonRequestEncoder()
             .wrapAndApplyHeader(message, 0, header)
             .gatewayId(gatewayId)
-            .sessionId(SESSION_ID)
+            .sessionId(sessionId)
             .clientInstanceId(1)
             .attempt(attempt)
             .isReconnect(attempt > 1 ? Flag.YES : Flag.NO)
@@ -130,12 +131,14 @@ final class LeaderWarmUp {
             .limit());
   }
 
-  private void sendFragment(boolean isHandoverEnd) {
+  private void sendFragment(int slot) {
     writer.startFragment(message, 0);
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       long sequence = nextSequences[gatewayId];
-      writer.startRun(gatewayId, SESSION_ID, sequence, sequence - 50);
-      if (isHandoverEnd) {
+      writer.startRun(gatewayId, sessionId, sequence, sequence - 50);
+      if (slot == 0) {
+        writer.addSwitch(clock.nanoTime());
+      } else if (slot == HANDOVER_SLOT_COUNT) {
         writer.addHandoverEnd();
       } else {
         nextSequences[gatewayId] += completeRun();
