@@ -26,10 +26,12 @@ Any other switch is immediate. Python now resumes TLS sessions, as Java already 
 ## Wrong guesses
 
 - **Comparing the servers is enough.** It cannot see the path to the client. A relay 20 ms away reports the same position as a near one, so a
-  `ServerStatus` also has its send time, and four samples of each path are compared. Nor can it see a path that carries less than the feed, which
+  `ServerStatus` also has its send time, and six samples of each path are compared. Nor can it see a path that carries less than the feed, which
   [happened between real hosts](many-machines.md). `LagGrowth` keeps that one rule of `RelayMove`, in Java only.
 - **A slow path is the other relay's fault.** If the client's own link is full, marking that relay only moves the client on to the next of 80.
   After a failed switch it therefore ignores drains for 30 s.
+- **Four samples of a path are enough.** After a client's pause, the queued messages of one connection were four slow samples, beside four old ones of the other.
+  Under random delays of the client, four samples also all exceed four others once in 70 comparisons. A burst now counts once, and the other path's jitter adds to the margin. Eight samples took longer than the 3 s that the test allows.
 - The first version treated a failover as a planned switch, and so waited 240 ms. Three existing tests of late batches caught it.
 
 ## Measurements
@@ -44,7 +46,7 @@ On real processes the gain is not shown. All runs had four shared CPUs, a killed
 | 40, against the parent commit | 1.3, 2.0 and 1.6 s | 5.9, 1.5 and 2.5 s |
 | 200, against 0.3.0 | 2.2, 2.8 and 3.1 s | 15.0, 12.3 and 15.0 s |
 
-The second row is unexplained. In the one pair of runs that was read, 200 and 135 were live one and two seconds after the kill with the selector, and 9 and 200 without. No run broke a promise that could be judged.
+These runs had the first rule for a slow path, which may have caused needless switches. In the one pair of runs that was read, 200 and 135 were live one and two seconds after the kill with the selector, and 9 and 200 without. No run broke a promise that could be judged.
 
 ## Cost
 

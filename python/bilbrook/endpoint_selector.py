@@ -21,7 +21,7 @@ _MAX_STANDBY_DELAY_NS = 5_000_000_000
 _IMPAIRED_PERIOD_NS = 30_000_000_000
 # Longer than an election, during which no server advances.
 _STALL_TIMEOUT_NS = 1_000_000_000
-_TRANSIT_SAMPLE_COUNT = 4
+_TRANSIT_SAMPLE_COUNT = 6
 _MAX_EXTRA_TRANSIT_NS = 10_000_000
 
 
@@ -129,6 +129,7 @@ class _Link:
         self.progress: ServerProgress | None = None
         self.is_draining = self.is_silent = self.is_return_requested = False
         self.transits_ns: deque[int] = deque(maxlen=_TRANSIT_SAMPLE_COUNT)
+        self._last_send_time_ns = self._last_arrival_time_ns = 0
         # The best position of any server at `_target_time_ns`, which this one has yet to reach.
         self._target: ServerProgress | None = None
         self._target_time_ns = self._advance_time_ns = now_ns
@@ -151,13 +152,24 @@ class _Link:
             and self.status_time_ns - self._advance_time_ns <= _STALL_TIMEOUT_NS
         )
 
+    def record_transit(self, send_time_ns: int, now_ns: int) -> None:
+        """Of messages that arrive together, as after the client's pause, only the last counts."""
+        arrival_interval_ns = now_ns - self._last_arrival_time_ns
+        if self.transits_ns and 2 * arrival_interval_ns <= send_time_ns - self._last_send_time_ns:
+            self.transits_ns.pop()
+        self.transits_ns.append(now_ns - send_time_ns)
+        self._last_send_time_ns, self._last_arrival_time_ns = send_time_ns, now_ns
+
     def has_slower_path_than(self, other: "_Link") -> bool:
-        """Compares every pair of recent samples, so neither a queue nor a clock step counts."""
-        return (
-            len(self.transits_ns) == len(other.transits_ns) == _TRANSIT_SAMPLE_COUNT
-            and not other.is_silent
-            and min(self.transits_ns) - max(other.transits_ns) > _MAX_EXTRA_TRANSIT_NS
-        )
+        """Every recent sample must be slower, so that neither a queue nor a clock step counts.
+
+        The other path's jitter adds to the margin: a client that is short of CPU reads both late.
+        """
+        sample_count = min(len(self.transits_ns), len(other.transits_ns))
+        if sample_count < _TRANSIT_SAMPLE_COUNT or other.is_silent:
+            return False
+        jitter_ns = max(other.transits_ns) - min(other.transits_ns)
+        return min(self.transits_ns) - max(other.transits_ns) > _MAX_EXTRA_TRANSIT_NS + jitter_ns
 
     def record_progress(
         self, reported: ServerProgress, best: ServerProgress, max_lag_ns: int, now_ns: int
@@ -265,7 +277,7 @@ class EndpointSelector:
         The active or preferred server is impaired if its path is lastingly 10 ms slower.
         """
         if link := self._links.get(endpoint):
-            link.transits_ns.append(now_ns - send_time_ns)
+            link.record_transit(send_time_ns, now_ns)
             if (link is self._active or link.host is self._hosts[0]) and any(
                 map(link.has_slower_path_than, self._links.values())
             ):

@@ -127,7 +127,7 @@ public final class EndpointSelector {
     if (link == null) {
       return;
     }
-    link.recordTransit(nowNs - sendTimeNs);
+    link.recordTransit(sendTimeNs, nowNs);
     if ((link.equals(active) || link.host.equals(hosts.getPreferred()))
         && links.stream().anyMatch(link::hasSlowerPathThan)) {
       onImpaired(endpoint, nowNs);

@@ -21,7 +21,7 @@ final class Link {
   /** Longer than an election, during which no server advances. */
   private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(1);
 
-  private static final int TRANSIT_SAMPLE_COUNT = 4;
+  private static final int TRANSIT_SAMPLE_COUNT = 6;
   private static final long MAX_EXTRA_TRANSIT_NS = MILLISECONDS.toNanos(10);
 
   final Host host;
@@ -38,6 +38,8 @@ final class Link {
 
   private final long[] transitsNs = new long[TRANSIT_SAMPLE_COUNT];
   private long transitCount;
+  private long lastSendTimeNs;
+  private long lastArrivalTimeNs;
   private long targetTimeNs;
   private long advanceTimeNs;
   private boolean isTargetOverdue;
@@ -69,20 +71,33 @@ final class Link {
     return getHealth(nowNs) == Health.HEALTHY && statusTimeNs - advanceTimeNs <= STALL_TIMEOUT_NS;
   }
 
-  void recordTransit(long transitNs) {
-    transitsNs[(int) (transitCount++ % TRANSIT_SAMPLE_COUNT)] = transitNs;
+  /** Of messages that arrive together, as after a pause of the client, only the last counts. */
+  void recordTransit(long sendTimeNs, long nowNs) {
+    if (transitCount == 0 || 2 * (nowNs - lastArrivalTimeNs) > sendTimeNs - lastSendTimeNs) {
+      transitCount++;
+    }
+    transitsNs[(int) (transitCount % TRANSIT_SAMPLE_COUNT)] = nowNs - sendTimeNs;
+    lastSendTimeNs = sendTimeNs;
+    lastArrivalTimeNs = nowNs;
   }
 
-  /** Compares every pair of recent samples, so that neither a queue nor a clock step counts. */
+  /**
+   * Every recent sample must be slower, so that neither a queue nor a clock step counts. The other
+   * path's jitter adds to the margin, since a client that is short of CPU reads both paths late.
+   */
   boolean hasSlowerPathThan(Link other) {
-    boolean isSlower =
-        Math.min(transitCount, other.transitCount) >= TRANSIT_SAMPLE_COUNT && !other.isSilent;
-    for (long transitNs : transitsNs) {
-      for (long otherTransitNs : other.transitsNs) {
-        isSlower &= transitNs - otherTransitNs > MAX_EXTRA_TRANSIT_NS;
-      }
+    if (Math.min(transitCount, other.transitCount) < TRANSIT_SAMPLE_COUNT || other.isSilent) {
+      return false;
     }
-    return isSlower;
+    long minNs = Long.MAX_VALUE;
+    long otherMinNs = Long.MAX_VALUE;
+    long otherMaxNs = Long.MIN_VALUE;
+    for (int index = 0; index < TRANSIT_SAMPLE_COUNT; index++) {
+      minNs = Math.min(minNs, transitsNs[index]);
+      otherMinNs = Math.min(otherMinNs, other.transitsNs[index]);
+      otherMaxNs = Math.max(otherMaxNs, other.transitsNs[index]);
+    }
+    return minNs - otherMaxNs > MAX_EXTRA_TRANSIT_NS + otherMaxNs - otherMinNs;
   }
 
   /**
