@@ -31,7 +31,8 @@ Any other switch is immediate. Python now resumes TLS sessions, as Java already 
 - **A slow path is the other relay's fault.** If the client's own link is full, marking that relay only moves the client on to the next of 80.
   After a failed switch it therefore ignores drains for 30 s.
 - **Four samples of a path are enough.** After a client's pause, the queued messages of one connection were four slow samples, beside four old ones of the other.
-  Under random delays of the client, four samples also all exceed four others once in 70 comparisons. A burst now counts once, and the other path's jitter adds to the margin. Eight samples took longer than the 3 s that the test allows.
+  Under random delays of the client, four samples also all exceed four others once in 70 comparisons. A burst now counts once, and the other path's jitter adds to the margin.
+- **One backoff fits a host in every state.** The quick retries during a cluster's start then delayed every standby by 5 s. The end of an outage now shortens it.
 - The first version treated a failover as a planned switch, and so waited 240 ms. Three existing tests of late batches caught it.
 
 ## Measurements

@@ -402,6 +402,10 @@ class EndpointSelector:
         self._actions.start_session(target.endpoint, reason)
 
     def _set_active(self, link: _Link, now_ns: int) -> None:
+        if not self._active:
+            # All hosts may have failed together, so their backoff would only delay the standby.
+            for host in self._hosts:
+                host.failure_count = min(host.failure_count, 1)
         self._active, self._candidate, self._has_activated = link, None, True
         self._activation_time_ns = self._last_dial_time_ns = now_ns
         self._is_dial_due = self._has_outstanding_frames = False

@@ -299,6 +299,10 @@ public final class EndpointSelector {
   }
 
   private void setActive(Link link, long nowNs) {
+    if (active == null) {
+      // All hosts may have failed together, so that their backoff would only delay the standby.
+      hosts.getHosts().forEach(Host::shortenBackoff);
+    }
     active = link;
     candidate = null;
     hasActivated = true;

@@ -48,6 +48,10 @@ final class Host {
     failureTimeNs = nowNs;
   }
 
+  void shortenBackoff() {
+    failureCount = Math.min(failureCount, 1);
+  }
+
   boolean hasUntriedWorker() {
     return fullWorkerCount > 0;
   }
