@@ -61,16 +61,7 @@ final class GatewaySession {
 
   RefusalReason deferredRefusalReason = RefusalReason.OVERLOADED;
 
-  /** Length of the orders offered in the current period of {@link LoadShedder}. */
-  long offeredBytes;
-
-  /** Length admitted in that period, plus the excess over the limits of earlier periods. */
-  long chargedBytes;
-
-  /** Estimated length of the admitted orders from {@link #backlogStartSequence} on. */
-  double backlogBytes;
-
-  long backlogStartSequence;
+  final SessionLoad load = new SessionLoad();
   long resultBytesSincePause;
   boolean isReadPaused;
 

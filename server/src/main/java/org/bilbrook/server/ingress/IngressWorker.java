@@ -103,8 +103,7 @@ public final class IngressWorker implements Agent {
     closer = new SlotCloser(config.settings(), maxWindowNs, monitor);
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
     catchUp = new CatchUpTracker(nowNs);
-    long maxWaitNs = config.settings().slackNs() + maxWindowNs;
-    shedder = new LoadShedder(fragments, maxRetainedBytes, maxWaitNs, nowNs);
+    shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
     controller = new FrameIntervalController(config.settings(), nowNs);
     pacer = new FramePacer(config.settings(), nowNs);
     replies =
@@ -294,7 +293,7 @@ public final class IngressWorker implements Agent {
     outcomeQueries.retryQueries(nowNs);
     List<GatewaySession> openSessions = sessions.getSessions();
     catchUp.checkProgress(fragments.getBacklogAgeNs(nowNs), nowNs);
-    shedder.startPeriod(openSessions, nowNs);
+    shedder.startPeriod(openSessions, computeBaseDelayNs(nowNs), nowNs);
     updatePace(openSessions, nowNs);
     if (fragments.getBacklogAgeNs(nowNs) > MAX_CONFIRMATION_DELAY_NS) {
       leader.sendConfirmations(openSessions);
@@ -314,6 +313,15 @@ public final class IngressWorker implements Agent {
               fragments.getRetainedBytes(),
               nowNs);
     }
+  }
+
+  /** Returns the time from an order's arrival to its outcome without a queue. */
+  private long computeBaseDelayNs(long nowNs) {
+    long closedThroughNs = closer.getClosedThroughNs();
+    return marketClock.isSynchronized() && closedThroughNs > 0
+        ? Math.max(0, marketClock.toMarketTimeNs(nowNs) - closedThroughNs)
+            + leader.getCommitDelayNs()
+        : 0;
   }
 
   private void maintainStandbys(@Nullable String unavailableReason, long nowNs) {

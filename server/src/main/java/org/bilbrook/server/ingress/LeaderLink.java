@@ -124,6 +124,7 @@ final class LeaderLink {
   private boolean mustEvacuate;
   private boolean hasHadMarketTime;
   private long marketFrameIntervalNs;
+  private long commitDelayNs;
   private long requiredFrameIntervalNs;
   private double utilization;
   private long observedCommitIndex;
@@ -213,6 +214,11 @@ final class LeaderLink {
 
   void setAcceptsLogons(boolean value) {
     acceptsLogons = value;
+  }
+
+  /** Returns the leader's time from a slot's closure to its commit, without a queue. */
+  long getCommitDelayNs() {
+    return commitDelayNs;
   }
 
   void setRequiredFrameIntervalNs(long intervalNs) {
@@ -392,6 +398,7 @@ final class LeaderLink {
     Objects.requireNonNull(leader).link.send(scratch, 0, report.limit());
     mustEvacuate = status.mustEvacuate() == Flag.YES;
     marketFrameIntervalNs = status.frameIntervalNs();
+    commitDelayNs = status.commitDelayNs();
     for (var gateway : status.displacedGateways()) {
       listener.onGatewayDisplaced(gateway.gatewayId(), nowNs);
     }

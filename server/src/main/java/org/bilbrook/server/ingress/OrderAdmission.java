@@ -36,6 +36,9 @@ final class OrderAdmission {
   private long handoverBoundNs;
   private long frameFloorNs;
 
+  /** In an overload, a heavy sender's frames can be late because this worker read them slowly. */
+  private boolean isHeavySender;
+
   OrderAdmission(
       FragmentQueue fragments,
       SlotCloser closer,
@@ -88,6 +91,7 @@ final class OrderAdmission {
     baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
     earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
     frameFloorNs = 0;
+    isHeavySender = shedder.isAboveFairRate(session);
     if (session.handover.isResending()) {
       // The age and the clock's bound, which a delayed first probe widens, share one limit.
       long maxAgeNs = BoundLimits.MAX_INGRESS_BOUND_NS - session.estimator.getBoundNs();
@@ -194,7 +198,8 @@ final class OrderAdmission {
   private @Nullable RefusalReason findRefusalReason(int timeOffsetNs) {
     long timeNs = baseTimeNs + timeOffsetNs;
     if (timeNs < earliestTimeNs) {
-      return timeNs >= backlogStartNs ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
+      boolean isDelayedByService = timeNs >= backlogStartNs || isHeavySender;
+      return isDelayedByService ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
     }
     return timeNs > latestTimeNs ? RefusalReason.CLOCK_OUT_OF_RANGE : null;
   }

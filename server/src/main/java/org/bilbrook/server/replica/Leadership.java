@@ -220,6 +220,7 @@ final class Leadership {
     if (nowNs - lastStatusNs >= SourceLink.STATUS_INTERVAL_NS) {
       lastStatusNs = nowNs;
       dispatcher.sendLimitedGateways();
+      updateCommitDelays();
       sources.sendStatuses(nowNs);
     }
     byte[] fit = fits.pollFit(nowNs);
@@ -254,6 +255,17 @@ final class Leadership {
       model = models.getModel();
       merger.setModel(model);
       lastModelNs = nowNs;
+    }
+  }
+
+  private void updateCommitDelays() {
+    long closedThroughNs = sources.getClosedThroughNs(services.marketClock().getTimeNs());
+    for (Source source : sessions.getSources()) {
+      if (source.link != null) {
+        // A source that has not reported yet gives no time to compare with.
+        long waitNs = closedThroughNs > 0 ? source.getCompleteThroughNs() - closedThroughNs : 0;
+        source.link.setCommitDelayNs(Math.max(0, waitNs) + proposals.getUsualCommitNs());
+      }
     }
   }
 

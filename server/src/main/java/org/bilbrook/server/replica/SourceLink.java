@@ -43,6 +43,7 @@ final class SourceLink {
   private long sentFragmentNumber;
   private long commitIndex;
   private long horizonNs;
+  private long commitDelayNs;
   private boolean isReadEnabled = true;
   private boolean acceptsLogons = true;
   private boolean isDraining;
@@ -115,6 +116,7 @@ final class SourceLink {
             .wrapAndApplyHeader(message, 0, header)
             .leaderTimeNs(nowNs)
             .frameIntervalNs(frameIntervalNs)
+            .commitDelayNs(commitDelayNs)
             .mustEvacuate(mustEvacuate ? Flag.YES : Flag.NO)
             .displacedGatewaysCount(displacedGatewayIds.size());
     for (int index = 0; index < displacedGatewayIds.size(); index++) {
@@ -122,6 +124,11 @@ final class SourceLink {
     }
     sendMessage(message, statusEncoder.limit());
     unansweredStatusCount++;
+  }
+
+  /** Sets the next status's time from a slot's closure to its commit, without a queue. */
+  void setCommitDelayNs(long delayNs) {
+    commitDelayNs = delayNs;
   }
 
   void onReport(SourceReportDecoder report, long nowNs) {

@@ -320,9 +320,9 @@ class AdmissionLimitsTest {
 
   @Test
   void computesMaxMinFairLimit() {
-    assertEquals(30, LoadShedder.computeFairLimit(new long[] {80, 5, 15}, 0.5));
-    assertEquals(3, LoadShedder.computeFairLimit(new long[] {80, 5, 15}, 0.09));
-    assertEquals(0, LoadShedder.computeFairLimit(new long[] {80, 5, 15}, -1));
+    assertEquals(30, LoadShedder.computeFairLimit(new double[] {80, 5, 15}, 0.5));
+    assertEquals(3, LoadShedder.computeFairLimit(new double[] {80, 5, 15}, 0.09));
+    assertEquals(0, LoadShedder.computeFairLimit(new double[] {80, 5, 15}, -1));
   }
 
   private long getRefusedCount() {

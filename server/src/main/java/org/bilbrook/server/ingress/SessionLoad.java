@@ -1,0 +1,58 @@
+package org.bilbrook.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** One session's demand and backlog, by which {@link LoadShedder} limits it. */
+final class SessionLoad {
+  /** Spans several frames at the longest frame interval. */
+  private static final long DEMAND_TIME_CONSTANT_NS = MILLISECONDS.toNanos(50);
+
+  private long offeredBytes;
+  private double demandBytesPerNs;
+
+  /** Length admitted in this period, plus the excess over the limits of earlier periods. */
+  private long chargedBytes;
+
+  /** Estimated length of the admitted orders from {@link #backlogStartSequence} on. */
+  private double backlogBytes;
+
+  private long backlogStartSequence;
+
+  /**
+   * Counts {@code length} offered bytes, and returns whether they fit the period's {@code
+   * byteLimit}, or a backlog of {@code exemptBacklogBytes}.
+   */
+  boolean admitBytes(int length, long byteLimit, long exemptBacklogBytes) {
+    offeredBytes += length;
+    if (backlogBytes + length > exemptBacklogBytes) {
+      if (chargedBytes >= byteLimit) {
+        return false;
+      }
+      // A frame can hold several periods' orders, so its excess is charged to the following ones.
+      chargedBytes += length;
+    }
+    backlogBytes += length;
+    return true;
+  }
+
+  double getDemandBytesPerNs() {
+    return demandBytesPerNs;
+  }
+
+  /** Ends a period of {@code elapsedNs}, in which the limit was {@code byteLimit}. */
+  void endPeriod(long elapsedNs, long byteLimit) {
+    demandBytesPerNs =
+        (demandBytesPerNs * DEMAND_TIME_CONSTANT_NS + offeredBytes)
+            / (DEMAND_TIME_CONSTANT_NS + elapsedNs);
+    offeredBytes = 0;
+    chargedBytes = Math.max(0, chargedBytes - byteLimit);
+  }
+
+  /** Reduces the backlog by the share of its orders that have got an outcome. */
+  void updateBacklog(long nextGatewaySequence, long nextOutcomeSequence) {
+    long previousCount = nextGatewaySequence - backlogStartSequence;
+    backlogBytes *=
+        (double) (nextGatewaySequence - nextOutcomeSequence) / Math.max(1, previousCount);
+    backlogStartSequence = nextOutcomeSequence;
+  }
+}
