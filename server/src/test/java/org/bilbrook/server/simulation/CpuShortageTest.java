@@ -124,42 +124,106 @@ class CpuShortageTest {
   }
 
   @Test
-  void excessLoadCausesNoAction() {
-    assertTrue(OrderLedger.countResults(offerExcessLoad()).containsKey("OVERLOADED"));
+  void recoversFromRestartOfEveryReplica() {
+    limitReplicaCpu();
+    run.setLoad(0, LoadedRun.TRADER_COUNT, 200_000);
+    run.runForMs(1000);
+    cluster.replicas.forEach(ReplicaHost::crash);
+    run.runForMs(1000);
+    cluster.replicas.forEach(ReplicaHost::start);
+    long restartNs = run.simulation.getTimeNs();
+    run.runForMs(RECOVERY_MS);
+
+    assertTrue(measureGoodput(restartNs, run.simulation.getTimeNs()) > 0, run::describeTimeline);
+    assertRecovery();
+  }
+
+  @Test
+  void excessLoadIsRefusedQuicklyAsOverloadedAndSparesLightSenders() {
+    List<OrderLedger.Entry> entries = offerExcessLoad();
+
+    assertOnlyHeavySendersRefused(entries);
+    long latencyNs = OrderLedger.findMaxLatencyNs(entries);
+    assertTrue(latencyNs <= 500 * MILLISECOND_NS, run::describeTimeline);
+    assertNormalService();
     assertNoAction();
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-overload-refusals.md")
-  void excessLoadIsRefusedAsOverloadedAndSparesLightSenders() {
-    List<OrderLedger.Entry> entries = offerExcessLoad();
+  void excessLoadKeepsGoodput() {
+    double bestGoodput = measureBestGoodput();
 
-    assertResults(entries, Set.of(OrderLedger.ACKNOWLEDGED, "OVERLOADED"));
-    assertResults(
-        entries.stream().filter(it -> it.gatewayId() >= HEAVY_SENDER_COUNT).toList(),
-        ALL_ACKNOWLEDGED);
+    assertGoodput(offerExcessLoad(), 0.9 * bestGoodput);
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-overload-refusals.md")
-  void excessLoadIsRefusedWithinHalfSecond() {
-    List<OrderLedger.Entry> refusals =
-        offerExcessLoad().stream().filter(it -> it.result().equals("OVERLOADED")).toList();
+  void commitDelayDoesNotLowerAdmittedRate() {
+    double bestGoodput = measureBestGoodput();
+    cluster.replicas.forEach(host -> host.log.setWriteLatencyNs(150 * MILLISECOND_NS));
+    run.runForMs(3000);
+    List<OrderLedger.Entry> entries = offerExcessLoad();
+    cluster.replicas.forEach(host -> host.log.setWriteLatencyNs(0));
 
-    long latencyNs = OrderLedger.findMaxLatencyNs(refusals);
-    assertTrue(latencyNs <= 500 * MILLISECOND_NS, "a refusal took " + latencyNs + " ns");
+    assertGoodput(entries, 0.9 * bestGoodput);
+    assertOnlyHeavySendersRefused(entries);
   }
 
-  /** Offers about four times what the replicas can commit, and returns that period's orders. */
-  private List<OrderLedger.Entry> offerExcessLoad() {
+  /** The replicas can then commit about 380,000 orders a second. */
+  private void limitReplicaCpu() {
     cluster.replicas.forEach(host -> run.cpusByMachine.get(host.name).setCoreCount(0.25));
+  }
+
+  /** Returns the goodput of a load slightly above the replicas' capacity. */
+  private double measureBestGoodput() {
+    limitReplicaCpu();
+    run.setLoad(0, HEAVY_SENDER_COUNT, 350_000);
+    run.runForMs(500);
+    long startNs = run.simulation.getTimeNs();
+    run.runForMs(1500);
+    double goodput = measureGoodput(startNs, run.simulation.getTimeNs());
+    run.setLoad(0, LoadedRun.TRADER_COUNT, ORDERS_PER_SECOND);
+    run.runForMs(1000);
+    return goodput;
+  }
+
+  /** Returns the acknowledgements per nanosecond from {@code startNs} to before {@code endNs}. */
+  private double measureGoodput(long startNs, long endNs) {
+    long count =
+        cluster.ledger.listEntries(0, endNs).stream()
+            .filter(it -> it.result().equals(OrderLedger.ACKNOWLEDGED))
+            .mapToLong(it -> it.submitTimeNs() + it.latencyNs())
+            .filter(timeNs -> timeNs >= startNs && timeNs < endNs)
+            .count();
+    return (double) count / (endNs - startNs);
+  }
+
+  /** Offers over four times what the replicas can commit, and returns that period's orders. */
+  private List<OrderLedger.Entry> offerExcessLoad() {
+    limitReplicaCpu();
     run.setLoad(0, HEAVY_SENDER_COUNT, 1_800_000);
     long startNs = run.simulation.getTimeNs();
     run.runForMs(2500);
     long endNs = run.simulation.getTimeNs();
     run.setLoad(0, LoadedRun.TRADER_COUNT, ORDERS_PER_SECOND);
-    assertRecovery();
+    run.runForMs(RECOVERY_MS);
     return cluster.ledger.listEntries(startNs, endNs);
+  }
+
+  /** Checks the goodput from the first outcome of {@code entries} to the last. */
+  private void assertGoodput(List<OrderLedger.Entry> entries, double minGoodput) {
+    var outcomeTimesNs =
+        entries.stream().mapToLong(it -> it.submitTimeNs() + it.latencyNs()).summaryStatistics();
+    double goodput = measureGoodput(outcomeTimesNs.getMin(), outcomeTimesNs.getMax());
+    assertTrue(
+        goodput >= minGoodput,
+        () -> "goodput is " + goodput + ", expected " + minGoodput + run.describeTimeline());
+  }
+
+  private void assertOnlyHeavySendersRefused(List<OrderLedger.Entry> entries) {
+    assertResults(entries, Set.of(OrderLedger.ACKNOWLEDGED, "OVERLOADED"));
+    assertResults(
+        entries.stream().filter(it -> it.gatewayId() >= HEAVY_SENDER_COUNT).toList(),
+        ALL_ACKNOWLEDGED);
   }
 
   private void resetClientConnections() {
@@ -176,9 +240,13 @@ class CpuShortageTest {
     assertEquals(Map.of(), run.countActions(), run::describeTimeline);
   }
 
-  /** After 3 s, every order must be acknowledged promptly, and every client must trade. */
   private void assertRecovery() {
     run.runForMs(RECOVERY_MS);
+    assertNormalService();
+  }
+
+  /** Every order must be acknowledged promptly, and every client must trade. */
+  private void assertNormalService() {
     long startNs = run.simulation.getTimeNs();
     run.runForMs(500);
     List<OrderLedger.Entry> entries = cluster.ledger.listEntries(startNs, Long.MAX_VALUE);
