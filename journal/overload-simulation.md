@@ -39,7 +39,7 @@ the old connection as the standby, TLS resumption, and drains only into spare ca
 The six moves also occur without these events: gateways return to their preferred ingress after the cold start. The collapse ended within 1 s of the shortage, whereas the real one,
 whose CPUs stayed short, did not end.
 
-Still open: [slow refusals that reach light senders](bug-slow-overload-refusals.md), [a drain under steal time](bug-steal-time-drains-relay.md), and
+It also found [slow refusals that reach light senders](bug-slow-overload-refusals.md), [a drain under steal time](bug-steal-time-drains-relay.md), and
 [refusals at a mass reconnection](bug-ingress-cut-off-from-gateways.md).
 
 ## Several lasting faults
