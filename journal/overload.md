@@ -48,7 +48,7 @@ The rules above and below had six thresholds on the backlog's age, and still ref
 than 3 s. They are replaced by one question: how much of the backlog did load cause? That part is what was admitted above
 the highest rate that the leader has recently resolved. A fault at a steady load adds nothing to it, however long the
 backlog takes to drain. When it exceeds 250 ms, the worker admits the rate that is being resolved, scaled to bring the
-backlog to that target, until the backlog is half of it.
+backlog to that target, until the backlog is half of it. [A controller of the queue](overload-control.md) has since replaced that scaling.
 
 | In virtual time | Before | Now |
 |---|---|---|
