@@ -37,6 +37,21 @@ With disks that take 150 ms for a write:
 | The wait for slots, and the leader's median commit time | **2,281 ms** | 0 | 352,000 |
 | And an overload outlasts its limit by 500 ms | 1,007 ms | 0 | 396,000 |
 
+## On processes
+
+4 CPUs of a busy host. Each of two ingresses was throttled to 3 MB/s toward the replicas, about 6,000 orders a second together. 40 gateways with a Zipf exponent of 1.5 offered 24,000 for 8 s.
+A temporary patch of the checker timed the refusals. An ingress was drained in both earlier runs and in one of three later ones, so the rows are not alike.
+
+| Run | Acknowledged in each second | Refusals: p50, p99, maximum | Gateways with a refusal |
+|---|---|---|---|
+| Before, with a drain | 326 to 15,422 | Not timed | |
+| Before, with a drain | 615 to 16,658 | 2,690, 4,511, 4,690 ms | 40 |
+| After | 4,937 to 6,589 | Not timed | |
+| After, with a drain | 749 to 7,261 | Not timed | |
+| After | 5,236 to 5,980 | 297, 460, 506 ms | 30; the last ten of them had 1 to 70 each |
+
+A surge without a throttle saturated the load generator first, and measured nothing.
+
 ## Wrong guesses
 
 - A shorter target alone was expected to suffice. One burst of outcomes ended the overload, and the next start needed a new excess above a peak that the burst had raised.
