@@ -17,14 +17,12 @@ the same status and correction as before the fix.
 
 **Cost.** On a path with a longer uplink, such a clock is corrected late by the path's asymmetry.
 
-**Open.**
+**After [the filter](clock-filter.md),** which replaced `SlowBaseline`, two cases remained.
 
-- A clock summary does not contain the proof. After a logon under jitter, the flag can end until a bracket is narrow again.
-- The fit still ignores the proof. If it takes the baseline for asymmetry, a repair looks like a new error, as in
-  [a related bug](bug-step-lost-in-new-baseline.md). With and without the fix, 124 of those 1,200 clocks were flagged 8 s after their repair.
-- **A regression:** if a growing uplink delay cancels the repair in the measured offset, the flag and correction stay until the next logon. That clock is late, while
-  the unfixed one won races, so the fix stays. An independent model tester of the fix found this and the next case.
-- The proof is lost after 1 s without a reported bound, or when the downlink becomes longer, which counts as a repair. No fix was tried.
-- A fast clock, which gains no lead, has no retained proof.
+- A logon under jitter lost the correction and the flag. The new baseline had a standing queue, so the fit took the error for that longer path's asymmetry.
+  A session now keeps a carried error of over 150 µs while its path is longer than the one that measured it, and its baseline is nearer to that error than to 0.
+  In 60 random markets, the clock was over 100 µs wrong within 4 s of its logon in 30 before, and in 2 after. A repair between the sessions ended right in all 60, before and after.
+- A slewed repair that a growing uplink cancels has the probes of an unrepaired clock on a longer route. Raw time separates them. Without it, this is a
+  [limit](../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path).
 
-**Tests.** `SlowBaselineTest`. [The filter](clock-filter.md) replaced `SlowBaseline`. `flagSurvivesLogonUnderSharedJitter` and `repairThatUplinkDelayCancelsEndsFlag` remain expected failures; the other tests pass.
+**Tests.** `SlowBaselineTest`, and `ClockLimitTest.errorAfterRepairBehindLongerRouteIsAtMostTheRepair`.

@@ -147,7 +147,7 @@ that went from 15 to 16 of 51. 20 markets entered the second count, 16 of them w
 - One signed sum of the clock's movements: 10 of 15,000, and 121 became wrong, since a reversal hid a later jump of market time.
 - Subtracting the common movement from each proven shift a block earlier, against the oscillation: 85 of 4,000, and 29 more had disjoint declared intervals.
 
-## A repaired clock stays flagged
+## A repaired clock stayed flagged
 
 **Symptom.** A clock logs on 500 µs out with a true report, and is set right after its baseline has settled. On the long path it stays flagged, and is miscorrected by 500 µs.
 
@@ -157,15 +157,33 @@ that went from 15 to 16 of 51. 20 markets entered the second count, 16 of them w
 That cleared 46 of 48 simulated repairs. An independent model tester found that it caused a worse bug, so it was not kept. In simulation, it takes a real step for a repair: a right clock on an uneven path narrows its report from
 520 or 1,000 µs to 20 µs, and steps by 500 µs 4 s later. It ended healthy and uncorrected in 64 of 160 such markets, against none without the change.
 
+**Fix.** `RepairLimit` keeps the largest error at the baseline that all reports allow, so a report that narrowed over 2 s earlier excludes a repair. A shift is a repair if the estimate
+contradicts the report, that limit allows it, and it is toward the true time of an even path. It then becomes part of the baseline, so a later fault or logon starts from the repaired clock.
+A first version used the current report at once, and missed slews that transits showed only after the report had narrowed.
+
+## A reversal that a new baseline absorbed
+
+**Cause.** The host's clocks show a step at once, but only transits show its reversal by a jump or slew of the base clock. An unsettled baseline absorbed that, so the step stayed corrected.
+
+**Fix.** `PreStepOffset` keeps each direction's fastest transit before the step. The baseline's distance from them, beyond what the change of the round trip explains, is the clock's.
+
+Clocks over 100 µs wrong at the end, in 60 random markets each. The path is 1.5 ms long, in half of them uneven by up to 400 µs, with mean queueing of 40 µs to 2.5 ms. No order left its declared bound.
+
+| Case | Before both fixes | After |
+|---|---|---|
+| No event, or a lasting step in the first 0.8 s | 0, 0 | 0, 0 |
+| That step, and a reversal without raw time | 34 | 7 |
+| That step, and any other slew without raw time | 31 | 8 |
+| A repair with true reports | 57 | 6 |
+| The same, and then a logon; or a new fault | 35; 59 | 10; 13 |
+| A right clock is stepped wrong as it narrows its report | 0 | 2 |
+
+Most of what remains has a path that is uneven by over half the movement, or a slew without raw time under queues of 1 ms or more. Both are [limits](../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path).
+The last row is the cost: its two clocks send the probes of a repair. `sweep --case '*' --markets 1 --seed 3001` gave the same output before and after.
+
 ## Still open
 
-| Case | Expected failure in `StepInNewBaselineTest` |
-|---|---|
-| A jump of the monotonic clock in a session's first 0.1 s is taken for a step; on a loaded host, so was one at 0.3 s | `monotonicJumpInFirstTwoBlocksLeavesNoCorrection` |
-| Under queueing, a slew that follows a step in a new baseline is not corrected: in 3 of 20 markets at a mean of 0.6 ms, in 16 of 20 at 1 ms, and from 0.3 ms on a loaded host | `reversedStepUnderHeavyQueueingLeavesNoCorrection` |
-| The repair of an error at the logon | `repairWithTrueReportsIsNotFlagged`, `slewedOrLateReportedRepairIsNotFlagged` |
-
-A model found three more in the sweep of 9,000 markets. They occur with and without the last fix, and have been seen only in simulation:
+A model found three cases in the sweep of 9,000 markets. They occur with and without the last fix, and have been seen only in simulation:
 
 | Case | Expected failure in `CommonMovementTest` |
 |---|---|

@@ -31,11 +31,16 @@ final class OffsetEstimator {
   /** At this error, a clock is as likely to have lost its synchronization as not. */
   private static final double MAX_SYNCHRONIZED_ERROR_NS = 6 * ErrorModel.TYPICAL_ERROR_NS;
 
+  /** Allowance for the estimate's own error before it contradicts a report. */
+  private static final double REPORT_SLACK_NS = 10_000;
+
   final JitterModel jitter = new JitterModel();
   final ReadingTracker readings = new ReadingTracker(jitter);
 
   private final OffsetFilter filter = new OffsetFilter();
   private final Baseline baseline = new Baseline();
+  private final RepairLimit repairLimit = new RepairLimit();
+  private final PreStepOffset preStepOffset = new PreStepOffset();
   private final CausalBracket bracket = new CausalBracket(CausalBracket.MAX_RATE_ERROR);
   private final CausalBracket slewProofBracket = new CausalBracket(CausalBracket.MAX_SLEW_RATE);
   private final int gatewayId;
@@ -75,6 +80,16 @@ final class OffsetEstimator {
   private double marketBoundNs;
   private KnownError inherited = KnownError.NONE;
   private double inheritedShiftNs;
+  private boolean hasEarlyStep;
+
+  /** The movement after an early step that the baseline has absorbed. */
+  private double absorbedShiftNs;
+
+  /** The part of the shift that has repaired the clock, and so counts as part of the baseline. */
+  private double repairNs;
+
+  /** The baseline's error in the previous session if no synchronized clock has it, or 0. */
+  private double inheritedFaultNs;
 
   /** The worker's common error when the baseline settled, or NaN. */
   private double settledCommonErrorNs = Double.NaN;
@@ -101,6 +116,8 @@ final class OffsetEstimator {
     if (Math.abs(knownError.shiftNs()) < maxWindowNs && Math.abs(previousErrorNs) < maxWindowNs) {
       inheritedShiftNs = knownError.shiftNs();
       baselineErrorNs += previousErrorNs == 0 ? 0 : previousErrorNs - inheritedShiftNs;
+      double faultNs = baselineErrorNs - (double) worker.getFit().getCommonShiftNs();
+      inheritedFaultNs = Math.abs(faultNs) > MAX_SYNCHRONIZED_ERROR_NS ? baselineErrorNs : 0;
     }
   }
 
@@ -121,13 +138,21 @@ final class OffsetEstimator {
     previousReadingNs = probe.getReadingNs();
     addTransits(probe, baseNs + originNs, receiveTimeNs);
     addReading(probe, baseNs, timeNs - previousTimeNs);
+    if (!isSettled()) {
+      recordEarlyProbe(probe, baseNs + originNs, receiveTimeNs);
+    }
     applyFit();
 
     // No clock is exact, so a bound of zero says as little as no bound.
     long reportedNs = probe.getReportedBoundNs();
     boundNs = reportedNs > 0 ? (double) reportedNs : Double.POSITIVE_INFINITY;
+    double shiftNs = getShiftNs();
     baselineBoundNs =
-        isSettled() ? Math.min(baselineBoundNs, boundNs + Math.abs(getShiftNs())) : boundNs;
+        isSettled() ? Math.min(baselineBoundNs, boundNs + Math.abs(shiftNs)) : boundNs;
+    repairLimit.addReport(boundNs, shiftNs, timeNs);
+    if (repairLimit.getLimitNs() > 2 * boundNs && isRepaired()) {
+      restartAtRepair();
+    }
   }
 
   /** Ends the filter's block, and returns whether {@link #computeVoteNs()} can vote. */
@@ -169,14 +194,15 @@ final class OffsetEstimator {
     }
     baseline.addBlock(filter, getSymmetricOffsetNs(), peerDeviationNs, isRaw && !hasBlockJumped);
     hasBlockJumped = false;
+    absorbedShiftNs = hasEarlyStep && isSettled() ? preStepOffset.computeAbsorbedNs(baseline) : 0;
     if (fit.isFitted()) {
       if (baseline.isForming() || Double.isNaN(settledCommonErrorNs)) {
         settledCommonErrorNs = getCommonErrorNs();
       }
       inheritedShiftNs =
           inherited.inferShiftNs(
-              baseline.getOffsetNs() + settledCommonErrorNs,
-              baseline.getOffsetNs() + getCommonErrorNs(),
+              baseline.getOffsetNs() - absorbedShiftNs + settledCommonErrorNs,
+              baseline.getOffsetNs() - absorbedShiftNs + getCommonErrorNs(),
               baseline.getDelayNs(),
               2 * (marketBoundNs + 2 * baseline.getNoiseNs()));
     }
@@ -238,7 +264,7 @@ final class OffsetEstimator {
 
   /** Returns how far the clock has moved from its first baseline. */
   double getShiftNs() {
-    return inheritedShiftNs + stepSumNs + baseline.estimateSlewNs(getSymmetricOffsetNs());
+    return getBaselineShiftNs() + stepSumNs + baseline.estimateSlewNs(getSymmetricOffsetNs());
   }
 
   /** Returns half the current round trip without queueing, or 0 before the first block. */
@@ -290,11 +316,12 @@ final class OffsetEstimator {
     if (!isSettled() || !fit.isFitted()) {
       return inherited;
     }
-    return baseline.getSuspectedQueueNs() > 0
-        ? new KnownError(getShiftNs(), inherited.baselineNs(), inherited.halfRoundTripNs())
+    return baseline.getSuspectedQueueNs() > 0 || isInheritedFaultKept()
+        ? new KnownError(
+            getShiftNs(), inherited.baselineNs() + repairNs, inherited.halfRoundTripNs())
         : new KnownError(
             getShiftNs(),
-            baseline.getOffsetNs() + getCommonErrorNs() - inheritedShiftNs,
+            baseline.getOffsetNs() + getCommonErrorNs() - getBaselineShiftNs(),
             baseline.getDelayNs());
   }
 
@@ -311,7 +338,7 @@ final class OffsetEstimator {
         getMinOffsetNs(bracket),
         getMaxOffsetNs(bracket),
         boundNs,
-        baseline.getOffsetNs() - inheritedShiftNs,
+        baseline.getOffsetNs() - getBaselineShiftNs(),
         baseline.getNoiseNs(),
         baseline.getDelayNs(),
         Math.max(baselineBoundNs / 4, baselineBoundNs - CERTAIN_EXTENT * jitter.getDeviationNs()),
@@ -325,6 +352,65 @@ final class OffsetEstimator {
     // Forged probes can overflow the filter, which must not reach the other gateways' fit.
     return filter.getBlockCount() >= SETTLING_BLOCK_COUNT
         && Double.isFinite(baseline.getOffsetNs() + baseline.getDelayNs());
+  }
+
+  /** Returns the part of the shift that {@link Baseline#getOffsetNs()} includes. */
+  private double getBaselineShiftNs() {
+    return inheritedShiftNs + absorbedShiftNs - repairNs;
+  }
+
+  /** Returns the error at the first baseline if the path is symmetric. */
+  private double getSymmetricBaselineErrorNs() {
+    return baseline.getOffsetNs() + getCommonErrorNs() - getBaselineShiftNs();
+  }
+
+  private void recordEarlyProbe(Probe probe, long remoteNs, long receiveTimeNs) {
+    hasEarlyStep |= stepSumNs != 0;
+    if (!hasEarlyStep) {
+      double offsetNs = localOffsetNs - worker.getCommonOffsetNs();
+      preStepOffset.addBracket(
+          offsetNs - (double) (receiveTimeNs - remoteNs),
+          offsetNs + computeDownlinkNs(probe, remoteNs));
+    }
+  }
+
+  /**
+   * Returns whether the estimate contradicts the report, although all reports are true if the
+   * baseline was the clock's error, and the shift is toward the true time of a symmetric path.
+   */
+  private boolean isRepaired() {
+    if (!isSettled() || !fit.isFitted() || Math.abs(getErrorNs()) <= boundNs + REPORT_SLACK_NS) {
+      return false;
+    }
+    double shiftNs = getShiftNs() - fit.getCommonShiftNs();
+    double errorNs = getSymmetricBaselineErrorNs();
+    double noiseNs = 3 * baseline.getNoiseNs();
+    return Math.abs(shiftNs) > boundNs + REPORT_SLACK_NS
+        && Math.abs(shiftNs) <= repairLimit.getLimitNs() + boundNs + REPORT_SLACK_NS + noiseNs
+        && Math.abs(errorNs + shiftNs) + noiseNs < Math.abs(errorNs);
+  }
+
+  /** Makes the clock's present state its first baseline, so that a later fault is a new shift. */
+  private void restartAtRepair() {
+    double shiftNs = getShiftNs() - fit.getCommonShiftNs();
+    repairNs += shiftNs;
+    repairLimit.subtractRepair(shiftNs, boundNs);
+    baselineId++;
+    baselineBoundNs = boundNs;
+    // What remains of a known error stays corrected until the next fit.
+    baselineErrorNs = Numbers.clampToward(baselineErrorNs + shiftNs, baselineErrorNs);
+    inheritedFaultNs = Numbers.clampToward(inheritedFaultNs + shiftNs, inheritedFaultNs);
+  }
+
+  /**
+   * Returns whether the baseline agrees with a fault that an earlier session measured on a shorter
+   * path. The fit would take that error for the asymmetry of this session's longer path.
+   */
+  private boolean isInheritedFaultKept() {
+    double errorNs = getSymmetricBaselineErrorNs();
+    return inherited.halfRoundTripNs() > 0
+        && baseline.getDelayNs() > inherited.halfRoundTripNs() + MIN_JUMP_NS
+        && Math.abs(errorNs - inheritedFaultNs) < Math.abs(errorNs);
   }
 
   /** Returns the offset on a symmetric path, without steps and the worker's common offset. */
@@ -370,7 +456,9 @@ final class OffsetEstimator {
       inherited = KnownError.NONE;
     }
     MarketFit.Estimate estimate = fit.findEstimate(gatewayId);
-    if (estimate != null && estimate.baselineId() == baselineId) {
+    if (isSettled() && isInheritedFaultKept()) {
+      baselineErrorNs = inheritedFaultNs;
+    } else if (estimate != null && estimate.baselineId() == baselineId) {
       baselineErrorNs = (double) estimate.errorNs();
       baselineDeviationNs = estimate.deviationNs();
       baseline.setEstimate(baselineErrorNs, baselineDeviationNs);

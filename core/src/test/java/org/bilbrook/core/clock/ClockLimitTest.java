@@ -81,6 +81,31 @@ class ClockLimitTest {
     assertErrorWithinUs(500);
   }
 
+  /** The report narrows at the step, which is true only of the repair. */
+  @ParameterizedTest
+  @CsvSource({"0, -500", "-500, 0", "250, -500", "-250, 0"})
+  void errorAfterStepWithNarrowedReportIsAtMostTheStep(double skewUs, double initialErrorUs) {
+    gateway.isMonotonicDisciplined = false;
+    // A skew of -x on this path has the probes of a clock that is x slow.
+    gateway.uplinkUs = timeS -> DELAY_US - skewUs;
+    gateway.downlinkUs = timeS -> DELAY_US + skewUs;
+    gateway.offsetUs = timeS -> initialErrorUs + (timeS < 5 ? 0 : 500);
+    gateway.reportedBoundUs = timeS -> timeS < 5 ? 545 : 45;
+
+    assertErrorWithinUs(500);
+  }
+
+  /** The half round trip grows by 1,050 us in both executions, and the offset falls by 150 us. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 900})
+  void errorAfterRepairBehindLongerRouteIsAtMostTheRepair(double repairUs) {
+    gateway.offsetUs = createRamp(-900, repairUs - 900, 8, 2);
+    gateway.uplinkUs = createRamp(DELAY_US, DELAY_US + 1_200 + repairUs, 8, 2);
+    gateway.downlinkUs = createRamp(DELAY_US, DELAY_US + 900 - repairUs, 8, 2);
+
+    assertErrorWithinUs(900);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-500, 500})
   void onlyFirmOfWorkerErrsByAtMostTheJumpOfItsIngress(long jumpUs) {

@@ -9,7 +9,6 @@ import java.util.Random;
 import java.util.Set;
 import org.bilbrook.core.ordering.ModelBuilder;
 import org.bilbrook.core.ordering.PreparedModel;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,7 +83,6 @@ class SlowBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
   void flagSurvivesLogonUnderSharedJitter() {
     addSharedJitter(1);
     runUntilFlagged();
@@ -95,9 +93,34 @@ class SlowBaselineTest {
     assertEquals(Set.of(ClockStatus.BOUND_REFUTED), gateway.statuses);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void correctionAndPenaltyCoverErrorAfterLogonUnderSharedJitter(long seed) {
+    addSharedJitter(seed);
+    runUntilFlagged();
+    market.runFor(5);
+    market.logOn(gateway, 0);
+    market.runFor(0.25);
+
+    assertNoLeadFor(10);
+  }
+
   @Test
-  @ExpectedFailure("journal/bug-slow-baseline-wins-races.md")
-  void repairThatUplinkDelayCancelsEndsFlag() {
+  void repairBetweenSessionsUnderSharedJitterEndsFlagAndCorrection() {
+    addSharedJitter(1);
+    runUntilFlagged();
+    market.runFor(5);
+    gateway.offsetUs = timeS -> 0;
+    market.logOn(gateway, 0);
+    market.runFor(5);
+
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+    assertEquals(0, (double) gateway.estimator.getErrorNs(), 45_000);
+  }
+
+  @Test
+  void repairThatUplinkDelayCancelsEndsFlagWithRawTime() {
+    gateway.hasRawTime = true;
     gateway.isMonotonicDisciplined = true;
     gateway.offsetUs = createRamp(-900, 0, 8, 2);
     gateway.uplinkUs = createRamp(600, 2_700, 8, 2);

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,7 +74,6 @@ class StepInNewBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void repairWithTrueReportsIsNotFlagged() {
     SimulatedMarket market = createMarket(1, 1);
     SimulatedGateway gateway = market.gateways.get(0);
@@ -86,8 +84,20 @@ class StepInNewBaselineTest {
     assertFinalState(market, ClockStatus.HEALTHY);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairedClockIsJudgedFromItsRepairAfterLogonOrFault(boolean isFaulty) {
+    SimulatedMarket market = createMarket(1, 1);
+    SimulatedGateway gateway = market.gateways.get(0);
+    gateway.offsetUs = timeS -> timeS < 6 || (isFaulty && timeS > 9) ? -500 : 0;
+    gateway.reportedBoundUs = timeS -> timeS < 6 ? 520 : 20;
+    market.runFor(10);
+    market.logOn(gateway, 0);
+
+    assertFinalState(market, gateway, isFaulty ? ClockStatus.BOUND_REFUTED : ClockStatus.HEALTHY);
+  }
+
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void slewedOrLateReportedRepairIsNotFlagged() {
     assertAll(
         () -> assertRepairIsNotFlagged(500, 1e-9, 1, false),
@@ -159,7 +169,6 @@ class StepInNewBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void monotonicJumpInFirstTwoBlocksLeavesNoCorrection() {
     assertFinalState(runReversedStep(createMarket(1, 1), 0.05, 500, 0), ClockStatus.HEALTHY);
   }
@@ -211,7 +220,6 @@ class StepInNewBaselineTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void reversedStepUnderHeavyQueueingLeavesNoCorrection() {
     SimulatedMarket market = createMarket(1, 1);
     SimulatedGateway gateway = market.gateways.get(0);
