@@ -45,9 +45,10 @@ On real processes the gain is not shown. All runs had four shared CPUs, a killed
 | Participants | Before | With the selector |
 |---|---|---|
 | 40, against the parent commit | 1.3, 2.0 and 1.6 s | 5.9, 1.5 and 2.5 s |
+| 200, against the parent commit | 15.1, 15.0 and 15.0 s | 15.1, 15.1 and 15.1 s |
 | 200, against 0.3.0 | 2.2, 2.8 and 3.1 s | 15.0, 12.3 and 15.0 s |
 
-These runs had the first rule for a slow path, which may have caused needless switches. In the one pair of runs that was read, 200 and 135 were live one and two seconds after the kill with the selector, and 9 and 200 without. No run broke a promise that could be judged.
+15 s is the end of the run. The parent commit shares the difference from 0.3.0, whose cause was not investigated. No run broke a promise that could be judged.
 
 ## Cost
 

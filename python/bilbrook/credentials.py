@@ -18,9 +18,10 @@ class Endpoint:
 
 
 class _ResumingContext(ssl.SSLContext):
-    """Offers the previous connection's session, for which asyncio has no parameter."""
+    """Offers the last established connection's session, for which asyncio has no parameter."""
 
     _previous: ssl.SSLObject | None = None
+    _established: ssl.SSLObject | None = None
 
     def wrap_bio(
         self,
@@ -30,7 +31,10 @@ class _ResumingContext(ssl.SSLContext):
         server_hostname: str | bytes | None = None,
         session: ssl.SSLSession | None = None,
     ) -> ssl.SSLObject:
-        session = self._previous.session if self._previous else session
+        # Reading the session of an incomplete handshake raises ValueError.
+        if self._previous and self._previous.version():
+            self._established = self._previous
+        session = self._established.session if self._established else session
         self._previous = super().wrap_bio(incoming, outgoing, server_side, server_hostname, session)
         return self._previous
 

@@ -1,6 +1,7 @@
 """A connection accepts exactly the node that its certificate names, whatever that name's form."""
 
 import asyncio
+import contextlib
 import datetime
 import ssl
 from pathlib import Path
@@ -65,3 +66,25 @@ def test_accepts_only_expected_node_and_issuer(node: str, tmp_path: Path) -> Non
         asyncio.run(open_connection(path, certificate, "ingress-2"))
     with pytest.raises(ssl.SSLCertVerificationError):
         asyncio.run(open_connection(path, create_certificate(node, tmp_path / "other.pem"), node))
+
+
+def test_resumes_session_after_unanswered_handshakes(tmp_path: Path) -> None:
+    certificate = create_certificate("a", tmp_path / "node.pem")
+    context = Credentials.create_tls_context(mock.Mock(ca_certificate=certificate))
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(tmp_path / "node.pem")
+
+    def run_handshake(is_answered: bool) -> ssl.SSLObject:
+        replies, requests = ssl.MemoryBIO(), ssl.MemoryBIO()
+        client = context.wrap_bio(replies, requests)
+        server = server_context.wrap_bio(requests, replies, server_side=True)
+        for peer in (client, server, client, server, client) if is_answered else (client,):
+            with contextlib.suppress(ssl.SSLWantReadError):
+                peer.read()
+        return client
+
+    for is_resumption_expected in (False, True, True):
+        run_handshake(is_answered=False)
+        run_handshake(is_answered=False)
+        client = run_handshake(is_answered=True)
+        assert (client.version(), client.session_reused) == ("TLSv1.3", is_resumption_expected)
