@@ -30,9 +30,28 @@ behind 10 to 20 ms of slightly asymmetric delay, and then ended the delay. The o
 
 **Cost.** The link's bound is wider by the jump for up to 100 ms.
 
-**Still open.** The reference replica's host defines market time, so an ingress on it has a bound of 0 after a jump too. Its only firm's probes equal those of a firm whose own clocks jumped, which must be flagged.
-The tracker also cannot prove a jump that is shorter than its link's one-way delay.
+## A jump between a gateway's one-way delay and its round trip
+
+**Cause.** With the [filter](clock-filter.md), only disjoint brackets counted as a jump. A shorter one left a sliver of the old bracket, which excluded the report, so a distant clock was flagged within three probes, before its worker had voted.
+
+**Fix.** On a path with a sharp floor, a probe that excludes the middle of the path starts the wait for the vote. If its round trip is the usual one, it also moves the filter and restarts the brackets.
+
+| Attempt | Result |
+|---|---|
+| Only the wait | The filter took the jump for a new floor, so a worker with only distant firms had no vote, and flagged them after the wait |
+| A jump without restarting the bracket | The stale end excluded the new middle, so every probe was a jump |
+| Every excluded middle as a jump | The end of a queue looks alike. 18 tests failed, with good clocks moved by up to 4 ms |
+
+The trace also showed a runaway of the worker's common offset, by 55 µs a block. With raw time, each clock took that offset's movement for a new route, and so cast the same vote again. A route now excludes it.
+
+`sweep --case 'ingress*' --markets 4 --seed 3001` went from 10 false flags and 517 orders outside their bounds to none of either. Its accuracy is unchanged, and so was that of ten other cases with noise, queues, routes and slews.
+A jump below a gateway's one-way delay still moves its orders for a moment: by 75 µs for one of 200 µs.
+
+## Limits
+
+Two cases are [limits in principle](../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path). The probes of a worker's only firm under a jump of its ingress equal those of a firm whose own clocks jumped, which must be flagged.
+A clock that most peers leave sends the probes of one that missed their repair, so `sweep --case common-step` counts about 25 false flags in each market. Leaving it unflagged was rejected: its times are moved beyond its report, which its firm must learn.
 
 **Tests.** In `TimeSynchronizerTest`: `boundCoversSmallJumpOfOwnClock` and `endOfDelayPresentAtStartKeepsNodeSynchronized`.
-In `GoodClockTest`: `smallJumpOfMarketTimeFlagsNoClock`, `repeatedJumpsWithinLaterBoundOfMarketTimeFlagNoClock`,
-`sharedOscillationOfOneWorkersFirmsIsFlaggedAndWithinBounds`, and `smallJumpOfMarketTimeDoesNotFlagOnlyFirmOfWorker`, an expected failure.
+In `GoodClockTest`: `smallJumpOfMarketTimeFlagsNoClock`, `repeatedJumpsWithinLaterBoundOfMarketTimeFlagNoClock` and `jumpOfMarketTimeWithinRoundTripFlagsNoClock`.
+In `ClockLimitTest`: `flagOfWorkersOnlyFirmEndsAfterJumpIsReversed` and `clockThatMostPeersLeaveIsCorrectedToTheirTimeWithEqualPenalty`.

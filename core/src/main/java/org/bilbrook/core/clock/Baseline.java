@@ -133,6 +133,11 @@ final class Baseline {
     return Math.max(0, delayNs - inheritedDelayNs - MAX_RAW_CHANGE_NS);
   }
 
+  /** Returns whether the last block had the usual delay, and that has a sharp floor. */
+  boolean isPrecise() {
+    return blockWeight > 0.5 && slewNoiseVariance < Numbers.square(MAX_RAW_CHANGE_NS);
+  }
+
   /** Returns whether the means rest on only a few blocks. */
   boolean isForming() {
     return gain > LONG_RUN_GAIN;
@@ -186,11 +191,16 @@ final class Baseline {
   /**
    * Adds a block.
    *
+   * @param commonMovementNs what the worker has just added to its common offset
    * @param peerDeviationNs the deviation of the other firms' slews
    * @param isBaseSteady whether the base clock is raw, and causality has not shown it to jump
    */
   void addBlock(
-      OffsetFilter filter, double symmetricOffsetNs, double peerDeviationNs, boolean isBaseSteady) {
+      OffsetFilter filter,
+      double commonMovementNs,
+      double symmetricOffsetNs,
+      double peerDeviationNs,
+      boolean isBaseSteady) {
     if (filter.getBlockCount() == 1) {
       offsetNs = symmetricOffsetNs;
       delayNs = filter.getDelayNs();
@@ -200,7 +210,7 @@ final class Baseline {
     if (filter.getBlockCount() > 2 * MIN_ROUTE_BLOCK_COUNT) {
       inheritedDelayNs = Double.POSITIVE_INFINITY;
     }
-    selectRoute(filter, symmetricOffsetNs, isBaseSteady);
+    selectRoute(filter, commonMovementNs, symmetricOffsetNs, isBaseSteady);
     double predictedNs = slewNs;
     slewNs = measureSlewNs(filter, symmetricOffsetNs, slewNs);
     blockOffsetNs = symmetricOffsetNs;
@@ -274,7 +284,11 @@ final class Baseline {
         + Math.max(0, Math.abs(filter.getQueueingNs()) - 3 * queueingNs);
   }
 
-  private void selectRoute(OffsetFilter filter, double symmetricOffsetNs, boolean isBaseSteady) {
+  private void selectRoute(
+      OffsetFilter filter,
+      double commonMovementNs,
+      double symmetricOffsetNs,
+      boolean isBaseSteady) {
     double deviationNs = Math.sqrt(filter.getSymmetricVariance());
     double delayChangeNs = filter.getDelayNs() - recentDelayNs;
     recentDelayNs += RECENT_GAIN * delayChangeNs;
@@ -285,7 +299,11 @@ final class Baseline {
 
     boolean isSteady = Math.abs(delayChangeNs) < RANGE_SCORE * deviationNs;
     steadyBlockCount = isSteady && blockWeight < 0.5 ? steadyBlockCount + 1 : 0;
-    double changeNs = Math.abs(measureSlewNs(filter, symmetricOffsetNs, slewNs) - slewNs);
+    // A route that absorbed the common movement would repeat this clock's vote for it forever.
+    double changeNs =
+        Math.min(
+            Math.abs(measureSlewNs(filter, symmetricOffsetNs, slewNs) - slewNs),
+            Math.abs(measureSlewNs(filter, symmetricOffsetNs + commonMovementNs, slewNs) - slewNs));
     double pathNs = symmetricOffsetNs - offsetNs - slewNs;
     double excessNs = filter.getDelayNs() - delayNs;
     double toleranceNs =

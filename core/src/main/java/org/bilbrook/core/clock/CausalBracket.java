@@ -15,6 +15,8 @@ final class CausalBracket {
   private double minNs = Double.NEGATIVE_INFINITY;
   private double maxNs = Double.POSITIVE_INFINITY;
   private double previousMonotonicNs;
+  private double probeMinNs;
+  private double probeMaxNs;
 
   /** The interval widens at {@code maxRate} between probes. */
   CausalBracket(double maxRate) {
@@ -30,17 +32,22 @@ final class CausalBracket {
       double monotonicNs, double uplinkTransitNs, double downlinkTransitNs, double heldNs) {
     double driftNs = maxRate * Math.abs(monotonicNs - previousMonotonicNs);
     previousMonotonicNs = monotonicNs;
-    double probeMinNs = -uplinkTransitNs;
-    double probeMaxNs = Math.max(probeMinNs, downlinkTransitNs + maxRate * heldNs);
+    probeMinNs = -uplinkTransitNs;
+    probeMaxNs = Math.max(probeMinNs, downlinkTransitNs + maxRate * heldNs);
     minNs = Math.max(minNs - driftNs, probeMinNs);
     maxNs = Math.min(maxNs + driftNs, probeMaxNs);
     double gapNs = minNs - maxNs;
     if (gapNs <= 0) {
       return 0;
     }
+    restartFromProbe();
+    return gapNs;
+  }
+
+  /** Replaces the interval with the last probe's. */
+  void restartFromProbe() {
     minNs = probeMinNs;
     maxNs = probeMaxNs;
-    return gapNs;
   }
 
   double getMinNs() {

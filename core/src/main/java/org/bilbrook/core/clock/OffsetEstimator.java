@@ -188,11 +188,16 @@ final class OffsetEstimator {
   }
 
   /** Completes {@link #closeBlock()} after the worker has updated its common offset. */
-  void updateBaseline(double peerDeviationNs) {
+  void updateBaseline(double peerDeviationNs, double commonMovementNs) {
     if (!hasNewBlock) {
       return;
     }
-    baseline.addBlock(filter, getSymmetricOffsetNs(), peerDeviationNs, isRaw && !hasBlockJumped);
+    baseline.addBlock(
+        filter,
+        commonMovementNs,
+        getSymmetricOffsetNs(),
+        peerDeviationNs,
+        isRaw && !hasBlockJumped);
     hasBlockJumped = false;
     absorbedShiftNs = hasEarlyStep && isSettled() ? preStepOffset.computeAbsorbedNs(baseline) : 0;
     if (fit.isFitted()) {
@@ -213,7 +218,9 @@ final class OffsetEstimator {
     return probeCount;
   }
 
-  /** Returns whether the last probe proves a jump of market time, or of all the host's clocks. */
+  /**
+   * Returns whether the last probe indicates a jump of market time, or of all the host's clocks.
+   */
   boolean hasJumped() {
     return hasJumped;
   }
@@ -497,7 +504,18 @@ final class OffsetEstimator {
     double downlinkNs = computeDownlinkNs(probe, remoteNs);
     slewProofBracket.addProbe(timeNs, uplinkNs, downlinkNs, heldNs);
     hasJumped = bracket.addProbe(timeNs, uplinkNs, downlinkNs, heldNs) > MIN_JUMP_NS;
-    if (hasJumped) {
+    // A jump that is shorter than the round trip leaves the bracket intact, but not its middle.
+    double middleNs = filter.getOffsetNs(timeNs) + filter.getAsymmetryNs();
+    boolean isMiddleExcluded =
+        isSettled() && baseline.isPrecise() && (middleNs < -uplinkNs || middleNs > downlinkNs);
+    // Unlike the end of a queue, it leaves the round trip as it was.
+    double delayChangeNs = (uplinkNs + downlinkNs) / 2 - filter.getDelayNs();
+    boolean isJumpMeasured =
+        hasJumped || (isMiddleExcluded && Math.abs(delayChangeNs) < filter.getDelayNs() / 8);
+    hasJumped |= isMiddleExcluded;
+    if (isJumpMeasured) {
+      bracket.restartFromProbe();
+      slewProofBracket.restartFromProbe();
       hasBlockJumped = true;
       filter.applyJump(uplinkNs, downlinkNs, timeNs);
       echoNs = probe.getEchoNs();

@@ -205,7 +205,7 @@ public final class WorkerClocks {
             retention * recentMovementNs, Math.max(Math.abs(netMovementNs), Math.abs(movementNs)));
     double peerDeviationNs = DEVIATIONS_PER_SCATTER * slewVotes.takeScatter();
     for (int index = 0; index < activeEstimators.size(); index++) {
-      activeEstimators.get(index).estimator.updateBaseline(peerDeviationNs);
+      activeEstimators.get(index).estimator.updateBaseline(peerDeviationNs, movementNs);
     }
     activeEstimators.clear();
     votedFirmIds.clear();

@@ -4,6 +4,7 @@ import static org.bilbrook.core.clock.SimulatedGateway.createRamp;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,6 +115,62 @@ class ClockLimitTest {
     gateway.nodeErrorNs = 1000 * jumpUs;
 
     assertErrorWithinUs(Math.abs((double) jumpUs));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, true", "-500, true", "500, false", "-500, false"})
+  void flagOfWorkersOnlyFirmEndsAfterJumpIsReversed(long jumpUs, boolean isIngressJump) {
+    gateway.uplinkUs = timeS -> 60;
+    gateway.downlinkUs = timeS -> 60;
+    market.logOn(gateway, 1);
+    runWarmUp();
+
+    gateway.nodeErrorNs = isIngressJump ? 1000 * jumpUs : 0;
+    gateway.offsetUs = timeS -> isIngressJump || timeS > 7 ? 0 : -jumpUs;
+    market.runFor(1);
+    assertEquals(ClockStatus.BOUND_REFUTED, gateway.estimator.getStatus());
+    gateway.nodeErrorNs = 0;
+    market.runFor(1.5);
+
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
+    assertEquals(0, gateway.violationCount);
+    assertEquals(0, gateway.maxResidualUs, Math.abs(jumpUs) + NOISE_US);
+    assertEquals(0, (double) gateway.estimator.getCorrectionNs(), 1e3 * NOISE_US);
+  }
+
+  /**
+   * Which of the two executions this is depends only on true time, which no probe has: either the
+   * peers leave it, or all clocks and market time were wrong and the peers return to it.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "500, 1e-9, 30",
+    "-500, 1e-9, 30",
+    "500, 3, 30",
+    "-500, 3, 30",
+    "2000, 1e-9, 600",
+    "-2000, 3, 600"
+  })
+  void clockThatMostPeersLeaveIsCorrectedToTheirTimeWithEqualPenalty(
+      double shiftUs, double durationS, double delayUs) {
+    List<SimulatedGateway> peers = market.gateways.subList(3, 12);
+    for (SimulatedGateway each : market.gateways) {
+      each.hasRawTime = true;
+      each.uplinkUs = timeS -> delayUs;
+      each.downlinkUs = timeS -> delayUs;
+    }
+    peers.forEach(each -> each.offsetUs = createRamp(0, shiftUs, 7, durationS));
+
+    assertErrorWithinUs(Math.abs(shiftUs));
+    assertTrue(market.maxIntervalGapNs <= 0, "maxIntervalGapNs " + market.maxIntervalGapNs);
+    market.runFor(10);
+    long leadNs = gateway.estimator.getCorrectionNs() - peers.get(0).estimator.getCorrectionNs();
+    assertEquals(0, leadNs / 1e3 + shiftUs, 10);
+    // The race penalty is a function of this deviation.
+    assertEquals(
+        peers.get(0).estimator.createSummary().slewDeviationNs(),
+        gateway.estimator.createSummary().slewDeviationNs(),
+        3_000);
   }
 
   @ParameterizedTest

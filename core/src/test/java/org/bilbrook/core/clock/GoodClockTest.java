@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,18 +126,41 @@ class GoodClockTest {
     gateway.assertBoundIsNarrow();
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-small-ingress-jump-flags-good-clocks.md")
-  void smallJumpOfMarketTimeDoesNotFlagOnlyFirmOfWorker() {
-    market.logOn(gateway, 1);
+  /** The jump exceeds the one-way delay, but only one beyond the round trip is proven. */
+  @ParameterizedTest
+  @CsvSource({
+    "500, 60",
+    "-500, 60",
+    "500, 300",
+    "-500, 300",
+    "450, 300",
+    "-450, 300",
+    "200, 300",
+    "-200, 300",
+    "200, 60",
+    "-200, 60",
+    "900, 60",
+    "-900, 60",
+    "100, 60"
+  })
+  void jumpOfMarketTimeWithinRoundTripFlagsNoClock(long jumpUs, double peerDelayUs) {
+    List<SimulatedGateway> affectedGateways = new ArrayList<>();
+    for (int index = 0; index < 7; index++) {
+      affectedGateways.add(market.addGateway(1, 0, 30, index == 0 ? 300 : peerDelayUs));
+    }
+    market.gateways.forEach(each -> each.hasRawTime = true);
     runWarmUp();
 
-    gateway.nodeErrorNs = 500_000;
-    market.runFor(1);
-    gateway.nodeErrorNs = 0;
-    market.runFor(2);
+    for (int blockIndex = 0; blockIndex < 80; blockIndex++) {
+      long errorNs =
+          Long.signum(jumpUs) * Math.max(0, 1000 * Math.abs(jumpUs) - 15_000L * blockIndex);
+      affectedGateways.forEach(each -> each.nodeErrorNs = errorNs);
+      market.runFor(0.05);
+    }
 
-    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+    market.gateways.forEach(each -> assertEquals(Double.NaN, each.firstFlagTimeS));
+    affectedGateways.forEach(each -> assertEquals(0, each.violationCount));
+    affectedGateways.forEach(each -> assertEquals(0, each.maxResidualUs, 100));
   }
 
   /** TimeSynchronizerTest shows that the node's bound covers such a jump after 30 ms. */
