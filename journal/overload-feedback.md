@@ -39,7 +39,7 @@ In virtual time, with 24 gateways and three seeds, the longest acknowledgement t
 
 ## Wrong guesses
 
-- **Utilization was expected to rise when CPU is short.** It fell from 0.63 to 0.29, because a worker's wait for a CPU precedes its first read and so counts as idle. That is the probable cause of the bad run's drain.
+- **Utilization was expected to rise when CPU is short.** It fell from 0.63 to 0.29, because a worker's wait for a CPU precedes its first read and so counts as idle. That is the probable cause of the bad run's drain. A long gap in which frames were due now counts as used; the ramp has not been repeated with that.
 - A single pause of 280 ms counted as lag, so an evicted ingress was also drained for 5 s. A drain no longer starts for a silent ingress.
 
 ## What remains

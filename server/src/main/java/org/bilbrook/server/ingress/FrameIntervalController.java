@@ -33,6 +33,17 @@ final class FrameIntervalController {
   /** The poll and the read that precede the receive time of a duty cycle's first message. */
   private static final long READ_COST_NS = MICROSECONDS.toNanos(5);
 
+  /**
+   * A worker that reads nothing for this many frame gaps, and at least {@link #MIN_STALL_NS}, is
+   * presumed to wait for a CPU. That is no spare capacity. See journal/overload-feedback.md.
+   */
+  private static final double MIN_STALL_IN_FRAME_GAPS = 4;
+
+  private static final long MIN_STALL_NS = MILLISECONDS.toNanos(2);
+
+  /** A short lull must not look like spare capacity. */
+  private static final double CAPACITY_PERIOD_COUNT = 64;
+
   private final IngressSettings settings;
   private long requiredIntervalNs;
   private double utilization;
@@ -42,6 +53,8 @@ final class FrameIntervalController {
   private long busyStartNs;
   private long cycleEndNs;
   private long busyNs;
+  private long stalledNs;
+  private long maxIdleNs = Long.MAX_VALUE;
   private long periodStartNs;
 
   FrameIntervalController(IngressSettings settings, long nowNs) {
@@ -61,6 +74,7 @@ final class FrameIntervalController {
 
   void recordCycleEnd(long nowNs) {
     busyNs += isBusy ? nowNs - busyStartNs : 0;
+    stalledNs += Math.max(0, Math.max(0, (isBusy ? busyStartNs : nowNs) - cycleEndNs) - maxIdleNs);
     isBusy = false;
     cycleEndNs = nowNs;
   }
@@ -69,7 +83,7 @@ final class FrameIntervalController {
     return requiredIntervalNs;
   }
 
-  /** Returns the utilization that would remain if frames were as far apart as they can be. */
+  /** Returns the share of time that is not spare, even at the longest frame interval. */
   double getMinUtilization() {
     return minUtilization;
   }
@@ -95,7 +109,10 @@ final class FrameIntervalController {
         Math.min(
             load / MIN_FRAME_RATE_SHARE,
             (double) FramePacer.MAX_HEARTBEAT_INTERVAL_NS / intervalNs);
-    minUtilization = utilization / Math.max(1, maxStretch);
+    double usedShare = (busyNs / Math.max(1, maxStretch) + stalledNs) / periodNs;
+    minUtilization += (usedShare - minUtilization) / CAPACITY_PERIOD_COUNT;
+    maxIdleNs = Math.max(MIN_STALL_NS, (long) (MIN_STALL_IN_FRAME_GAPS * 1e9 / framesPerSecond));
+    stalledNs = 0;
     if (load > MIN_FRAME_RATE_SHARE) {
       load = Math.max(load, utilization / TARGET_UTILIZATION);
       if (intervalNs < MAX_LATENESS_STRETCH * settings.frameIntervalNs()) {
