@@ -7,6 +7,8 @@ Every failure detector asked whether a node was silent, so a trickle reset it. W
 
 ## The rule
 
+The decisions have since moved to [the placement function](placement-function.md), and `LagDetector` keeps the comparison.
+
 `PeerHealth` compares one delay for each node with the median of its peers.
 
 | Part | Why |

@@ -149,11 +149,11 @@ groups:
           runbook: docs/operations/monitoring.md#bilbrookclocksrefused
 
       - alert: BilbrookNodeAvoided
-        expr: bilbrook_market_time_doubtful == 1 or bilbrook_replica_slow == 1 or bilbrook_ingress_evacuating == 1
+        expr: bilbrook_market_time_doubtful == 1 or bilbrook_replica_slow == 1 or bilbrook_placement_blocked == 1 or bilbrook_ingress_evacuating == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is slow or has doubtful market time"
+          summary: "{{ $labels.instance }} is slow, has doubtful market time, or cannot relieve a slow node"
           runbook: docs/operations/monitoring.md#bilbrooknodeavoided
 
       - alert: BilbrookHostClockWrong

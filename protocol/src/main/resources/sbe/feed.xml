@@ -184,6 +184,7 @@
     <field name="participantCount" id="12" type="int32"/>
     <field name="participantCapacity" id="13" type="int32" description="0 unless the relay is an edge"/>
     <field name="maxLeadNs" id="20" type="int64"/>
+    <field name="processorWaitShare" id="21" type="float" description="Recent share of the time in which the relay waited for a CPU"/>
     <group name="firms" id="14">
       <field name="firmId" id="15" type="int32"/>
       <field name="delayNs" id="16" type="int32"/>

@@ -46,5 +46,15 @@
       <data name="parents" id="9" type="text" description="Names, separated by spaces"/>
       <data name="configuredParents" id="10" type="text" description="The parents in the cluster file"/>
     </group>
+    <group name="actions" id="4" description="The recent actions of the placement function, oldest first">
+      <field name="kind" id="1" type="uint8" description="0 drain, 1 readmission, 2 undone drain, 3 transfer"/>
+      <field name="nodeGroup" id="2" type="uint8" description="0 replicas, 1 ingresses, 2 edge relays"/>
+      <field name="timeNs" id="3" type="int64"/>
+      <field name="holdDownNs" id="4" type="int64"/>
+      <field name="delayNs" id="5" type="int64"/>
+      <field name="rate" id="6" type="double"/>
+      <field name="causeMask" id="7" type="int32"/>
+      <data name="name" id="8" type="text"/>
+    </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -12,7 +12,7 @@ import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.admin.TopologyPublisher;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.server.replica.health.LeaderMonitor;
+import org.bilbrook.server.replica.health.PlacementService;
 import org.bilbrook.server.setup.ClusterValues;
 
 /** Finds the faults that no node can see alone, by comparing the replies of all nodes. */
@@ -43,7 +43,7 @@ final class ClusterComparison {
               status, "it reaches " + replica.getKey() + " (" + replica.getValue().asText() + ")");
         }
       }
-      for (JsonNode name : status.path(LeaderMonitor.DISCONNECTED_SECTION)) {
+      for (JsonNode name : status.path(PlacementService.DISCONNECTED_SECTION)) {
         if (runningNames.contains(name.asText())) {
           addCondition(status, name.asText() + " reaches all of its ports");
         }

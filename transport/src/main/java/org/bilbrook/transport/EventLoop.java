@@ -157,6 +157,11 @@ public final class EventLoop implements Executor, AutoCloseable {
     }
   }
 
+  /** Returns the longest time for which an idle loop on the order path blocks on this host. */
+  public static long getMaxIdleTimeoutNs() {
+    return new IdleController(Processors.getCount(), IS_HOST_SHARED, 0).getLongTimeoutNs();
+  }
+
   private long selectTimeoutNs(IdleController controller, int workCount, long nowNs) {
     if (agents.length == 1 && agents[0] instanceof ScheduledAgent agent) {
       return idlePolicy == IdlePolicy.BLOCKING

@@ -111,6 +111,10 @@ final class IdleController {
     return Math.max(0, Math.min(delayNs, maxTimeoutNs));
   }
 
+  long getLongTimeoutNs() {
+    return longTimeoutNs;
+  }
+
   private void recordPreemption(long nowNs) {
     if (nowNs - periodStartNs > PREEMPTION_PERIOD_NS) {
       periodStartNs = nowNs;

@@ -12,7 +12,6 @@ import org.bilbrook.protocol.sbe.feed.StripePositionEncoder;
 import org.bilbrook.protocol.sbe.feed.StripeRequestEncoder;
 import org.bilbrook.protocol.sbe.feed.StripeTicketDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeepaliveDecoder;
-import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.ChildRelays;
@@ -41,17 +40,14 @@ final class ParentLink implements ConnectionHandler {
   private static final long STRIPE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final TreeNode node;
-  private final boolean isReplica;
   private final String name;
   private final int stripeMask;
   private final Receiver receiver;
   private final ReconnectingLink link;
   private final FeedCodec codec = new FeedCodec();
   private final StripeDecoder stripeDecoder = new StripeDecoder();
-  private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
   private final List<Connection> stripeConnections = new ArrayList<>();
   private final List<StripeHandler> stripeHandlers = new ArrayList<>();
-  private long lastKeyBatchNumber;
   private long keepaliveTimeNs;
   private long lastStripeBatchNumber;
   private long leaderContactTimeNs;
@@ -61,7 +57,7 @@ final class ParentLink implements ConnectionHandler {
     this.stripeMask = stripeMask;
     this.receiver = receiver;
     name = parent.name();
-    isReplica = parent.role() == NodeRole.REPLICA;
+    boolean isReplica = parent.role() == NodeRole.REPLICA;
     leaderContactTimeNs = node.getMonotonicTimeNs() - LeaderTracker.LEADER_TIMEOUT_NS;
     int port = isReplica ? parent.ports().getDistributionPort() : parent.ports().getPeerPort(0);
     link =
@@ -132,10 +128,6 @@ final class ParentLink implements ConnectionHandler {
     } else if (templateId == TreeKeepaliveDecoder.TEMPLATE_ID) {
       checkStripeTimeouts(connection, receiveTimeNs);
     } else {
-      // A replica sends every stripe before its key. A relay also forwards keys without stripes.
-      if (isReplica && templateId == TreeKeyDecoder.TEMPLATE_ID) {
-        lastKeyBatchNumber = codec.wrapDecoder(keyDecoder).batchNumber();
-      }
       leaderContactTimeNs = receiveTimeNs;
       receiver.onTreeMessage(templateId, codec);
     }
@@ -146,7 +138,6 @@ final class ParentLink implements ConnectionHandler {
     stripeConnections.forEach(data -> data.close("key connection closed"));
     stripeConnections.clear();
     stripeHandlers.clear();
-    lastKeyBatchNumber = 0;
   }
 
   /** Runs at each keepalive, and limits the step so that a pause of either end does not count. */
@@ -154,9 +145,9 @@ final class ParentLink implements ConnectionHandler {
     long elapsedNs = Math.clamp(nowNs - keepaliveTimeNs, 0, 2 * ChildRelays.HEARTBEAT_INTERVAL_NS);
     keepaliveTimeNs = nowNs;
     for (StripeHandler handler : stripeHandlers) {
-      handler.advanceSilenceTimer(elapsedNs);
+      handler.silenceNs += handler.isConnected ? elapsedNs : 0;
       if (handler.silenceNs > STRIPE_TIMEOUT_NS) {
-        keyConnection.close("stripe connection timed out after batch " + handler.batchNumber);
+        keyConnection.close("stripe connection timed out after batch " + lastStripeBatchNumber);
         return;
       }
     }
@@ -179,19 +170,10 @@ final class ParentLink implements ConnectionHandler {
   private final class StripeHandler implements ConnectionHandler {
     private final Connection keyConnection;
     private boolean isConnected;
-    private long batchNumber;
     private long silenceNs;
 
     StripeHandler(Connection keyConnection) {
       this.keyConnection = keyConnection;
-    }
-
-    /**
-     * Counts {@code elapsedNs} if a stripe is outstanding. Stripe connections have no heartbeat, so
-     * only a key without its stripe shows that one is half-open.
-     */
-    void advanceSilenceTimer(long elapsedNs) {
-      silenceNs = isConnected && batchNumber < lastKeyBatchNumber ? silenceNs + elapsedNs : 0;
     }
 
     @Override
@@ -207,10 +189,11 @@ final class ParentLink implements ConnectionHandler {
     @Override
     public void onMessage(
         Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-      codec.readMessage(stripeDecoder, buffer, offset, length);
       silenceNs = 0;
-      batchNumber = stripeDecoder.batchNumber();
-      lastStripeBatchNumber = batchNumber;
+      if (codec.readHeader(buffer, offset, length) == TreeKeepaliveDecoder.TEMPLATE_ID) {
+        return;
+      }
+      lastStripeBatchNumber = codec.wrapDecoder(stripeDecoder).batchNumber();
       receiver.onStripe(stripeDecoder, codec);
     }
 

@@ -5,22 +5,41 @@ import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
+import org.bilbrook.transport.EventLoop;
 
 /** Encodes a relay's periodic report to the replicas. */
 final class ReportWriter {
   /** Each report carries the next firms in turn. */
   private static final int MAX_FIRM_COUNT = 64;
 
+  private static final long MAX_IDLE_GAP_NS = 2 * EventLoop.getMaxIdleTimeoutNs();
+
+  private static final long WAIT_TIME_CONSTANT_NS = 1_000_000_000;
+
   private final TreeNode node;
   private final ArrivalMeasurements arrivals;
   private final List<RelayWorker> workers;
   private final FeedCodec codec = new FeedCodec();
   private int firmIndex;
+  private long cycleTimeNs;
+  private double processorWaitShare;
 
   ReportWriter(TreeNode node, ArrivalMeasurements arrivals, List<RelayWorker> workers) {
     this.node = node;
     this.arrivals = arrivals;
     this.workers = workers;
+    cycleTimeNs = node.getMonotonicTimeNs();
+  }
+
+  /**
+   * Records a duty cycle of the tree thread, which has little work. Unlike the kernel's run-queue
+   * time, the gaps between its cycles include steal time and a cgroup's throttling.
+   */
+  void recordCycle(long nowNs) {
+    long gapNs = nowNs - cycleTimeNs;
+    cycleTimeNs = nowNs;
+    double waitNs = gapNs > MAX_IDLE_GAP_NS ? gapNs : 0;
+    processorWaitShare += (waitNs - processorWaitShare * gapNs) / (WAIT_TIME_CONSTANT_NS + gapNs);
   }
 
   RelayReportEncoder writeReport(
@@ -32,6 +51,7 @@ final class ReportWriter {
             .timeNs(node.getMonotonicTimeNs())
             .epoch(epoch)
             .observedCommitIndex(observedCommitIndex)
+            .processorWaitShare((float) processorWaitShare)
             .arrivalLagNs(arrivalLagNs)
             .sendLagNs(computeSendLagNs(statuses))
             .participantCount(statuses.stream().mapToInt(WorkerStatus::participantCount).sum())

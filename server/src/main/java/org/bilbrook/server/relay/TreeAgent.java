@@ -132,6 +132,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   @Override
   public int doWork() {
     long nowNs = node.getMonotonicTimeNs();
+    reports.recordCycle(nowNs);
     if (nowNs - nextLinkTimerTimeNs >= 0) {
       nextLinkTimerTimeNs = nowNs + LINK_TIMER_INTERVAL_NS;
       followTopology();

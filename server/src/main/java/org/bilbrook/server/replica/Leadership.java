@@ -105,6 +105,10 @@ final class Leadership {
             models,
             proposals::addReleaseAction,
             counters,
+            new IngressMeter(
+                services.settings().evictionTimeoutNs(),
+                topology::isDrained,
+                reports -> counters.ingressReports = reports),
             services.marketClock(),
             state::getSessionHorizonNs,
             services.settings().evictionTimeoutNs());

@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
@@ -15,6 +16,7 @@ import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
+import org.bilbrook.server.replica.health.PlacementService;
 import org.bilbrook.server.replica.log.LogNodeService;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
@@ -38,21 +40,24 @@ public final class ReplicaService {
 
   public static ConfigurationStore start(NodeContext context) {
     Network network = context.createNetwork();
-    ReplicatedLog log = LogNodeService.start(context, network::wakeup);
+    LogReplica log = LogNodeService.start(context, network::wakeup);
     ExecutorService modelExecutor =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
     context.closeOnShutdown(modelExecutor::shutdownNow);
     context.startWarmUp(ReplicaService::runWarmUps);
     var outcomeQueries = new OutcomeQueryChannel();
     BatchDistributor distributor = ReleaseService.start(context, log, outcomeQueries);
-    return startSequencer(
-        context,
-        network,
-        log,
-        distributor,
-        outcomeQueries,
-        modelExecutor,
-        startOrderingThread(context));
+    Sequencer sequencer =
+        startSequencer(
+            context,
+            network,
+            log,
+            distributor,
+            outcomeQueries,
+            modelExecutor,
+            startOrderingThread(context));
+    PlacementService.start(context, log, sequencer, distributor);
+    return sequencer;
   }
 
   /** Starts the sequencer's event loop on {@code network}, with services that run already. */
@@ -151,14 +156,6 @@ public final class ReplicaService {
         "sequencer_suspicions",
         "Silent or disconnected ingress workers whose gateways this replica has told to move",
         counters.suspicionCount::get);
-    metrics.addCounter(
-        "sequencer_ingress_drains",
-        "Slow ingresses whose gateways this replica has told to move",
-        counters.drainCount::get);
-    metrics.addCounter(
-        "sequencer_ingress_readmissions",
-        "Drained ingresses that this replica has readmitted",
-        counters.readmissionCount::get);
     metrics.addCounter(
         "sequencer_leaderships", "Terms that this replica has led", counters.leadershipCount::get);
     metrics.addCounter(

@@ -12,6 +12,7 @@ import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.health.NodeReport;
 import org.bilbrook.log.LogListener;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.history.History;
@@ -211,6 +212,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       LOG.info("No longer leading term {}", leadership.getTerm());
       isLeader = false;
       leadership.close();
+      counters.ingressReports = List.of();
       topology.onLeadershipLost();
       leadership = null;
       leaderCommit = null;
@@ -309,6 +311,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
    */
   boolean isIngressConnected(String name) {
     return ingressNames.contains(name);
+  }
+
+  /** Returns the latest measurements of the ingresses, or none on a follower. Thread-safe. */
+  public List<NodeReport> getIngressReports() {
+    return counters.ingressReports;
   }
 
   SequencerCounters getCounters() {

@@ -1,7 +1,9 @@
 package org.bilbrook.server.replica;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.bilbrook.core.health.NodeReport;
 import org.jspecify.annotations.Nullable;
 
 /** Figures that the sequencer's thread writes and the admin threads read. */
@@ -10,8 +12,7 @@ final class SequencerCounters {
   final AtomicLong committedSequence = new AtomicLong();
   final AtomicLong evictionCount = new AtomicLong();
   final AtomicLong suspicionCount = new AtomicLong();
-  final AtomicLong drainCount = new AtomicLong();
-  final AtomicLong readmissionCount = new AtomicLong();
+  volatile List<NodeReport> ingressReports = List.of();
   final AtomicLong leadershipCount = new AtomicLong();
   final AtomicLong modelCount = new AtomicLong();
 

@@ -41,13 +41,13 @@ final class Source {
   /** Whether the leader has stopped reading, to bound its backlog. */
   boolean isPaused;
 
-  /** Whether {@link IngressHealth} has found the source's ingress to be slow. */
+  /** Whether the placement function has drained the source's ingress. */
   boolean isExcluded;
 
   /** Whether that ingress is slow at present. An exclusion outlasts its cause by seconds. */
   boolean isLagging;
 
-  /** The length of the fragments since {@link IngressHealth} last reset it. */
+  /** The length of the fragments since {@link IngressMeter} last reset it. */
   long receivedLength;
 
   private long sinceFragmentNs = Long.MAX_VALUE / 2;

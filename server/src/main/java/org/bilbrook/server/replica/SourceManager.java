@@ -43,7 +43,7 @@ final class SourceManager {
   private final LogonProcessor logons;
   private final SourceLiveness liveness;
   private final IntArrayList displacedGatewayIds = new IntArrayList();
-  private final IngressHealth health;
+  private final IngressMeter health;
   private final long evictionTimeoutNs;
 
   private boolean hasNewFragment;
@@ -62,12 +62,13 @@ final class SourceManager {
       ModelUpdater models,
       Consumer<Runnable> releaseActions,
       SequencerCounters counters,
+      IngressMeter health,
       MarketClock marketClock,
       IntToLongFunction sessionHorizonsNs,
       long evictionTimeoutNs) {
     this.marketClock = marketClock;
     this.evictionTimeoutNs = evictionTimeoutNs;
-    health = new IngressHealth(evictionTimeoutNs, counters);
+    this.health = health;
     this.sessions = sessions;
     this.merger = merger;
     this.dispatcher = dispatcher;

@@ -68,6 +68,10 @@ final class TopologyLog {
     return true;
   }
 
+  boolean isDrained(String name) {
+    return appliedTopology.isDrained(name);
+  }
+
   void onLeadershipGained() {
     proposedTopology = appliedTopology;
     writtenVersion = appliedTopology.version();

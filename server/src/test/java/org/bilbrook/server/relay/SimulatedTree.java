@@ -35,6 +35,7 @@ import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
+import org.bilbrook.server.replica.health.SimulatedPlacement;
 import org.bilbrook.server.replica.release.QueuedBatchDistributor;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
@@ -105,6 +106,12 @@ final class SimulatedTree {
       network.addAgent(distributor.createReleaseAgent());
       network.addAgent(distributor.createFetchAgent(node, new BatchArchive(copy), () -> term));
       network.addAgent(distributor);
+      network.addAgent(
+          new SimulatedPlacement(
+              node.topology(),
+              () -> distributor.equals(leader) ? distributor.getEdgeReports() : List.of(),
+              simulation::getTimeNs,
+              false));
       distributors.add(distributor);
       logCopies.add(copy);
     }

@@ -13,6 +13,8 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.server.node.release.ImmediateDistributor;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.replica.health.SimulatedPlacement;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.outcome.OutcomeQueryServer;
 import org.bilbrook.transport.Security;
@@ -37,6 +39,8 @@ public final class SimulatedLeader {
     }
   }
 
+  private static final int MAX_INGRESS_COUNT = 8;
+
   private final InMemoryLog log = new InMemoryLog();
   private final Simulation simulation;
   private final MarketClock marketClock;
@@ -55,6 +59,7 @@ public final class SimulatedLeader {
   /** Starts a leader of a new term at {@code address}, from the committed log. */
   public void start(InetSocketAddress address) {
     log.startTerm(0);
+    LiveTopology topology = SimulatedPlacement.createTopology(MAX_INGRESS_COUNT, 1);
     var outcomeQueries = new OutcomeQueryChannel();
     sequencer =
         new Sequencer(
@@ -68,13 +73,16 @@ public final class SimulatedLeader {
                 Runnable::run,
                 new LeaderRandom()),
             outcomeQueries,
-            null);
+            topology);
     // The leadership commits its first entry before a source connects.
     sequencer.doWork();
     log.poll(sequencer);
     network = simulation.createNetwork(address.getHostString());
     network.listen(address, Security.PLAIN, sequencer::acceptSource);
     simulation.addAgent(network, sequencer);
+    network.addAgent(
+        new SimulatedPlacement(
+            topology, sequencer::getIngressReports, simulation::getTimeNs, true));
     simulation.addAgent(
         network,
         new OutcomeQueryAgent(

@@ -80,14 +80,11 @@ class CpuShortageTest {
 
     assertRecovery();
     assertResults(cluster.ledger.listEntries(startNs, Long.MAX_VALUE), ALL_ACKNOWLEDGED);
-    Map<String, Long> actions = run.countActions();
-    actions.remove("release_relay_drains"); // The next test covers these.
-    assertEquals(Map.of(), actions, run::describeTimeline);
+    assertNoAction();
   }
 
   /** The drain needs a rare sequence of stalls, so this run is long and has a light load. */
   @Test
-  @ExpectedFailure("journal/bug-steal-time-drains-relay.md")
   void stealTimeCausesNoAction() {
     run.setLoad(0, LoadedRun.TRADER_COUNT, 10_000);
     run.cpusByMachine.values().forEach(cpu -> cpu.setStealShare(0.3));

@@ -1,12 +1,14 @@
 package org.bilbrook.server.simulation;
 
 import static org.bilbrook.server.simulation.ScriptedRun.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.bilbrook.transport.ExpectedFailure;
@@ -98,8 +100,24 @@ class LastingFaultsTest {
   }
 
   @Test
+  void drainsSlowRelayBesideOneThatHasRecovered() {
+    ScriptedRun run = throttleRelaysInTurn();
+
+    run.runForMs(4000);
+
+    assertEquals(
+        Set.of("relay-2"), run.findLeader().getContext().getTopology().get().findDrainedNames());
+  }
+
+  @Test
   @ExpectedFailure("journal/bug-load-limit-keeps-slow-relay.md")
   void participantsLeaveSlowRelayForOneThatHasRecovered() {
+    ScriptedRun run = throttleRelaysInTurn();
+
+    assertTrue(run.awaitTrading(RECOVERY_TIMEOUT_MS), run.cluster::describeState);
+  }
+
+  private ScriptedRun throttleRelaysInTurn() {
     ScriptedRun run = startRun();
     List<String> participantNames = listNames(run.cluster.participants);
     run.simulation.impairLinks("relay-1", participantNames, 0, 3000);
@@ -107,8 +125,7 @@ class LastingFaultsTest {
     run.simulation.endImpairments();
     run.runForMs(1000);
     run.simulation.impairLinks("relay-2", participantNames, 0, 3000);
-
-    assertTrue(run.awaitTrading(RECOVERY_TIMEOUT_MS), run.cluster::describeState);
+    return run;
   }
 
   private static ScriptedRun startRun() {

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,14 +134,8 @@ class LeaderHealthTest {
     assertEquals(term + 1, run.getTerm());
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-successor-with-small-delay.md")
-  void replacesSuccessorWhoseDelayIsJustAbove5Ms() {
-    replacesSuccessorThatBecomesSlowForAnotherCause(5_365_733);
-  }
-
   @ParameterizedTest
-  @ValueSource(longs = {10_000_000, 20_000_000})
+  @ValueSource(longs = {5_365_733, 10_000_000, 20_000_000})
   void replacesSuccessorThatBecomesSlowForAnotherCause(long delayNs) {
     GreyFault.SLOW_DISK.injectFault(leader, NodeRole.REPLICA);
     run.runForMs(1000);

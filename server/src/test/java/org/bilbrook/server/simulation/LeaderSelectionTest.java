@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.bilbrook.log.SimulatedReplica;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +34,6 @@ class LeaderSelectionTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-leader-with-too-little-bandwidth.md")
   void replacesLeaderWhoseReplicationLacksBandwidth() {
     limitReplicationRate(leader);
 
@@ -43,6 +41,15 @@ class LeaderSelectionTest {
 
     assertNotEquals(leader, run.findLeader());
     run.assertTrading();
+  }
+
+  @Test
+  void replacesLeaderOnlyOnceIfEveryReplicaLacksBandwidth() {
+    run.cluster.replicas.forEach(this::limitReplicationRate);
+
+    run.runForMs(16_000);
+
+    assertEquals(initialTerm + 1, run.getTerm());
   }
 
   @Test
@@ -110,7 +117,6 @@ class LeaderSelectionTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-half-open-stripe-connection.md")
   void keepsLeaderWhileEveryBatchPortDropsPackets() {
     for (ReplicaHost replica : run.cluster.replicas) {
       run.simulation.setDroppedPort(replica.name, replica.config.ports().basePort() + 7);

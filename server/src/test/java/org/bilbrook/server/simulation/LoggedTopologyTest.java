@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.bilbrook.server.node.topology.Topology;
@@ -63,6 +64,21 @@ class LoggedTopologyTest {
 
     assertEquals(List.of(parentName), expected.findMember(rootName).parents());
     run.cluster.services.forEach(it -> assertEquals(expected, getTopology(it)));
+  }
+
+  @Test
+  void newLeaderKeepsDrainOfSlowIngress() {
+    List<String> replicaNames = run.cluster.replicas.stream().map(it -> it.name).toList();
+    run.simulation.impairLinks("ingress-1", replicaNames, 20_000_000, Long.MAX_VALUE);
+    run.runForMs(1500);
+    Topology expected = getTopology(run.findLeader());
+    assertEquals(Set.of("ingress-1"), expected.findDrainedNames());
+
+    run.findLeader().crash();
+    run.runForMs(3000);
+
+    assertEquals(expected, getTopology(run.findLeader()));
+    run.assertTrading();
   }
 
   @Test

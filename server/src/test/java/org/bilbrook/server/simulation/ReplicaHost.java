@@ -16,7 +16,7 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.replica.ReplicaService;
 import org.bilbrook.server.replica.Sequencer;
-import org.bilbrook.server.replica.health.LeaderMonitor;
+import org.bilbrook.server.replica.health.PlacementService;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.transport.ConnectionHandler;
@@ -66,7 +66,7 @@ final class ReplicaHost extends ServiceHost {
             outcomeQueries,
             Runnable::run,
             Runnable::run);
-    LeaderMonitor.start(getContext(), replica);
+    PlacementService.start(getContext(), replica, sequencer, distributor);
     startRegistryPublisher();
     createNetwork().addAgent(new LogTailer(this, replica.openReader()));
   }

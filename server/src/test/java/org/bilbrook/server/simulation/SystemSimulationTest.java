@@ -26,11 +26,6 @@ class SystemSimulationTest {
   /** Each seed holds a whole cluster in memory, so one for each core would exhaust the heap. */
   private static final int MAX_CONCURRENT_SEEDS = 4;
 
-  /**
-   * Can lack progress through journal/bug-load-limit-keeps-slow-relay.md, which has its own test.
-   */
-  private static final long SLOW_RELAY_SEED = 3;
-
   private static List<ClusterTemplate> templates;
 
   @BeforeAll
@@ -99,11 +94,7 @@ class SystemSimulationTest {
   /** Returns an empty string if the seed passes. */
   private static String describeFailure(long seed, boolean hasDefaultSettings) {
     SystemRun.Result result = runSeed(seed, PlantedBug.NONE, hasDefaultSettings);
-    boolean mayLackProgress = seed == SLOW_RELAY_SEED && !hasDefaultSettings;
-    List<Violation> violations =
-        result.violations().stream()
-            .filter(violation -> !mayLackProgress || !violation.key().equals("no_progress"))
-            .toList();
+    List<Violation> violations = result.violations();
     return violations.isEmpty()
         ? ""
         : "-Dsimulation.firstSeed=%d -Dsimulation.seedCount=1: %s%n%s"

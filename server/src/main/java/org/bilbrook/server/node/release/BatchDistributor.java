@@ -1,7 +1,9 @@
 package org.bilbrook.server.node.release;
 
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.core.health.NodeReport;
 
 /**
  * Sends the leader's batches down the relay tree: the ciphertext when a batch is proposed, the key
@@ -48,6 +50,11 @@ public interface BatchDistributor extends Agent {
 
   /** Returns the shortest interval between batches that the relay tree can sustain. */
   long getMinBatchIntervalNs();
+
+  /** Returns the latest measurements of the edge relays. Thread-safe. */
+  default List<NodeReport> getEdgeReports() {
+    return List.of();
+  }
 
   @Override
   int doWork();

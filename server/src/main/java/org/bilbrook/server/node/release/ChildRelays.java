@@ -112,7 +112,11 @@ public final class ChildRelays {
 
   /** Sends a keepalive and applies the timeouts. Call it every {@link #HEARTBEAT_INTERVAL_NS}. */
   public void runTimers(long nowNs) {
-    broadcastMessage(codec.getSendBuffer(), codec.startMessage(new TreeKeepaliveEncoder()).limit());
+    int length = codec.startMessage(new TreeKeepaliveEncoder()).limit();
+    broadcastMessage(codec.getSendBuffer(), length);
+    for (Child child : children) {
+      child.subscribers.forEach(it -> it.sendKeepalive(codec.getSendBuffer(), length));
+    }
     tickets.closeExpired(nowNs);
     subscriberNames =
         children.stream()

@@ -1,6 +1,7 @@
 package org.bilbrook.server.node.release;
 
 import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
 import org.bilbrook.transport.Connection;
 
 /** One stripe connection to a child relay, and the messages that its socket has not taken yet. */
@@ -19,6 +20,13 @@ final class StripeSubscriber {
 
   void addMessage(StripeRing.Message message) {
     backlog.addLast(message);
+  }
+
+  /** Sends {@code message} unless stripes are waiting, which then show that the path works. */
+  void sendKeepalive(DirectBuffer message, int length) {
+    if (backlog.isEmpty() && connection.getQueuedBytes() == 0) {
+      connection.send(message, 0, length);
+    }
   }
 
   boolean hasBacklog() {

@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.bilbrook.core.health.PlacementAction;
+import org.bilbrook.core.health.PlacementHistory;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -21,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param members in the order in which they joined
  * @param nextIds for each role, the id of the next node that joins
  */
-public record Topology(long version, List<Member> members, Map<NodeRole, Integer> nextIds) {
-  public static final Topology EMPTY = new Topology(0, List.of(), Map.of());
+public record Topology(
+    long version, List<Member> members, Map<NodeRole, Integer> nextIds, PlacementHistory history) {
+  public static final Topology EMPTY = new Topology(0, List.of(), Map.of(), PlacementHistory.EMPTY);
 
   /** Checks that the names are unique, and that the relays' parents form no cycle. */
   public Topology {
@@ -68,13 +72,16 @@ public record Topology(long version, List<Member> members, Map<NodeRole, Integer
     for (NodeConfig node : nodes) {
       newMembers.add(Member.fromConfig(newIds.merge(node.role(), 1, Integer::sum) - 1, node));
     }
-    return new Topology(version, newMembers, newIds);
+    return new Topology(version, newMembers, newIds, history);
   }
 
   /** Removes the nodes with {@code names}. No later node gets their ids. */
   public Topology removeMembers(Set<String> names) {
     return new Topology(
-        version, members.stream().filter(it -> !names.contains(it.name())).toList(), nextIds);
+        version,
+        members.stream().filter(it -> !names.contains(it.name())).toList(),
+        nextIds,
+        history);
   }
 
   /** Applies {@code update} to the node {@code name}, if it is a member. */
@@ -84,11 +91,28 @@ public record Topology(long version, List<Member> members, Map<NodeRole, Integer
 
   /** Applies {@code update} to all nodes, and validates only the result. */
   public Topology updateMembers(UnaryOperator<Member> update) {
-    return new Topology(version, members.stream().map(update).toList(), nextIds);
+    return new Topology(version, members.stream().map(update).toList(), nextIds, history);
+  }
+
+  /** Records {@code action}, and sets the drain state of its node. */
+  public Topology applyAction(PlacementAction action) {
+    Topology updated =
+        updateMember(
+            action.name(), it -> it.withDrained(action.kind() == PlacementAction.Kind.DRAIN));
+    return new Topology(version, updated.members, nextIds, history.addAction(action));
+  }
+
+  public Set<String> findDrainedNames() {
+    return members.stream().filter(Member::isDrained).map(Member::name).collect(Collectors.toSet());
+  }
+
+  public boolean isDrained(String name) {
+    Member member = findMember(name);
+    return member != null && member.isDrained();
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, members, nextIds);
+    return new Topology(newVersion, members, nextIds, history);
   }
 
   /** Returns {@code file} with these members as its nodes. */

@@ -7,6 +7,10 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.health.NodeGroup;
+import org.bilbrook.core.health.PlacementAction;
+import org.bilbrook.core.health.PlacementAction.Kind;
+import org.bilbrook.core.health.PlacementHistory;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.registry.MessageHeaderDecoder;
@@ -20,6 +24,11 @@ public final class TopologyCodec {
   /** The role of each value of a {@code role} field. */
   private static final List<NodeRole> ROLES =
       List.of(NodeRole.REPLICA, NodeRole.INGRESS, NodeRole.RELAY);
+
+  private static final List<Kind> KINDS =
+      List.of(Kind.DRAIN, Kind.READMIT, Kind.UNDO, Kind.TRANSFER);
+  private static final List<NodeGroup> GROUPS =
+      List.of(NodeGroup.REPLICA, NodeGroup.INGRESS, NodeGroup.EDGE_RELAY);
 
   private TopologyCodec() {}
 
@@ -45,6 +54,19 @@ public final class TopologyCodec {
           .parents(String.join(" ", member.parents()))
           .configuredParents(String.join(" ", member.configuredParents()));
     }
+    var actions = encoder.actionsCount(topology.history().actions().size());
+    for (PlacementAction action : topology.history().actions()) {
+      actions
+          .next()
+          .kind((short) KINDS.indexOf(action.kind()))
+          .nodeGroup((short) GROUPS.indexOf(action.group()))
+          .timeNs(action.timeNs())
+          .holdDownNs(action.holdDownNs())
+          .delayNs(action.delayNs())
+          .rate(action.rate())
+          .causeMask(action.causeMask())
+          .name(action.name());
+    }
     return Arrays.copyOf(buffer.byteArray(), encoder.limit());
   }
 
@@ -67,7 +89,21 @@ public final class TopologyCodec {
       for (var entry : decoder.members()) {
         members.add(decodeMember(entry));
       }
-      return new Topology(decoder.topologyVersion(), members, nextIds);
+      List<PlacementAction> actions = new ArrayList<>();
+      for (var entry : decoder.actions()) {
+        actions.add(
+            new PlacementAction(
+                KINDS.get(entry.kind()),
+                GROUPS.get(entry.nodeGroup()),
+                entry.name(),
+                entry.timeNs(),
+                entry.holdDownNs(),
+                entry.delayNs(),
+                entry.rate(),
+                entry.causeMask()));
+      }
+      return new Topology(
+          decoder.topologyVersion(), members, nextIds, new PlacementHistory(actions));
     } catch (IndexOutOfBoundsException | NegativeArraySizeException | IllegalArgumentException e) {
       throw new FormatException("the topology is malformed: " + e.getMessage());
     }

@@ -21,7 +21,13 @@ enum HealthMeasure {
   THREADS("the response time of an event loop", 250),
 
   /** A leader proposes nothing without market time, and its clock may stand still for long. */
-  MARKET_TIME("the wait for market time", 250);
+  MARKET_TIME("the wait for market time", 250),
+
+  /**
+   * Only a leader has it, so it cannot show that a follower's links would carry more. The placement
+   * function makes one transfer, and no other if that did not help.
+   */
+  REPLICATION("the wait for the followers beyond their own delays", 250);
 
   private final String description;
   private final long toleranceNs;
@@ -29,6 +35,11 @@ enum HealthMeasure {
   HealthMeasure(String description, long toleranceMs) {
     this.description = description;
     toleranceNs = TimeUnit.MILLISECONDS.toNanos(toleranceMs);
+  }
+
+  /** Returns how long a replica must lag in this measure. A burst of load fills links briefly. */
+  long getWindowNs() {
+    return TimeUnit.MILLISECONDS.toNanos(this == REPLICATION ? 2000 : 500);
   }
 
   String getDescription() {

@@ -12,6 +12,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.topology.LiveTopology;
 
 /** Takes this replica's {@link HealthMeasure}s. */
 final class HealthSampler {
@@ -21,44 +22,53 @@ final class HealthSampler {
 
   private final PeerTable peers;
   private final List<? extends Executor> eventLoops;
-  private final List<NodeConfig> ingresses;
-  private final List<NodeConfig> rootRelays;
+  private final LiveTopology topology;
   private final List<NodeConfig> otherReplicas;
   private final AtomicInteger pendingTaskCount = new AtomicInteger();
+  private final IndexTimer writeTimer;
+  private final IndexTimer commitTimer;
   private long taskTimeNs;
   private double processorDelayNs;
-
-  // The write that is being timed, and the duration of the previous one.
-  private long writeIndex;
-  private long writeTimeNs;
-  private long previousWriteDelayNs;
 
   HealthSampler(NodeContext context, long nowNs) {
     ClusterConfig cluster = context.getCluster();
     peers = context.getPeerTable();
     eventLoops = context.getPollingLoops();
-    ingresses = cluster.getNodes(NodeRole.INGRESS);
-    rootRelays =
-        cluster.getNodes(NodeRole.RELAY).stream().filter(it -> it.parents().isEmpty()).toList();
+    topology = context.getTopology();
+
     otherReplicas =
         cluster.getNodes(NodeRole.REPLICA).stream()
             .filter(it -> !it.equals(context.getNode()))
             .toList();
-    writeTimeNs = nowNs;
+    writeTimer = new IndexTimer(nowNs);
+    commitTimer = new IndexTimer(nowNs);
   }
 
-  /** Returns a delay for each measure, by ordinal, {@code elapsedNs} after the previous call. */
-  List<Long> sampleDelaysNs(LogStatus log, long nowNs, long elapsedNs) {
+  /**
+   * Returns a delay for each measure, by ordinal, {@code elapsedNs} after the previous call.
+   *
+   * @param followerDelayNs the part of a commit that the followers' own measures explain
+   */
+  List<Long> sampleDelaysNs(LogStatus log, long followerDelayNs, long nowNs, long elapsedNs) {
+    List<NodeConfig> ingresses = topology.getCluster().getNodes(NodeRole.INGRESS);
+    List<NodeConfig> rootRelays = listRootRelays();
+    long replicaDelayNs = selectLinkDelayNs(otherReplicas, (otherReplicas.size() - 1) / 2, nowNs);
     return Arrays.stream(HealthMeasure.values())
         .map(
             measure ->
                 switch (measure) {
                   case INGRESSES -> selectLinkDelayNs(ingresses, 0, nowNs);
                   case RELAYS -> selectLinkDelayNs(rootRelays, rootRelays.size() - 2, nowNs);
-                  case REPLICAS ->
-                      selectLinkDelayNs(otherReplicas, (otherReplicas.size() - 1) / 2, nowNs);
+                  case REPLICAS -> replicaDelayNs;
+                  case REPLICATION ->
+                      Math.max(
+                          0,
+                          sampleCommitDelayNs(log, nowNs, elapsedNs)
+                              - 2 * (replicaDelayNs + followerDelayNs));
                   case PROCESSOR -> sampleProcessorDelayNs(elapsedNs);
-                  case DISK -> sampleDiskDelayNs(log, nowNs, elapsedNs);
+                  case DISK ->
+                      writeTimer.sampleDelayNs(
+                          log.durableIndex(), log.lastIndex(), nowNs, elapsedNs);
                   case THREADS -> sampleThreadDelayNs(nowNs);
                   case MARKET_TIME -> peers.isMarketTimeLost() ? PeerTable.MAX_DELAY_NS : 0L;
                 })
@@ -69,9 +79,16 @@ final class HealthSampler {
    * Returns the ingresses and root relays that could not use this replica as leader. Thread-safe.
    */
   List<String> listDisconnectedNames() {
-    return Stream.concat(ingresses.stream(), rootRelays.stream())
+    return Stream.concat(
+            topology.getCluster().getNodes(NodeRole.INGRESS).stream(), listRootRelays().stream())
         .filter(this::isDisconnected)
         .map(NodeConfig::name)
+        .toList();
+  }
+
+  private List<NodeConfig> listRootRelays() {
+    return topology.getCluster().getNodes(NodeRole.RELAY).stream()
+        .filter(it -> it.parents().isEmpty())
         .toList();
   }
 
@@ -102,14 +119,9 @@ final class HealthSampler {
     return (long) processorDelayNs;
   }
 
-  private long sampleDiskDelayNs(LogStatus log, long nowNs, long elapsedNs) {
-    if (log.durableIndex() >= Math.min(writeIndex, log.lastIndex())) {
-      // The write is only known to have been pending at the previous sample.
-      previousWriteDelayNs = nowNs - elapsedNs - writeTimeNs;
-      writeIndex = log.lastIndex();
-      writeTimeNs = nowNs;
-    }
-    return Math.max(previousWriteDelayNs, nowNs - writeTimeNs);
+  private long sampleCommitDelayNs(LogStatus log, long nowNs, long elapsedNs) {
+    long targetIndex = log.role() == LogStatus.Role.LEADER ? log.durableIndex() : 0;
+    return commitTimer.sampleDelayNs(log.commitIndex(), targetIndex, nowNs, elapsedNs);
   }
 
   private long sampleThreadDelayNs(long nowNs) {
@@ -125,5 +137,26 @@ final class HealthSampler {
       }
     }
     return nowNs - taskTimeNs;
+  }
+
+  /** Times how long one index of the log takes to reach a value that another has had. */
+  private static final class IndexTimer {
+    private long awaitedIndex;
+    private long startTimeNs;
+    private long previousDelayNs;
+
+    IndexTimer(long nowNs) {
+      startTimeNs = nowNs;
+    }
+
+    long sampleDelayNs(long index, long targetIndex, long nowNs, long elapsedNs) {
+      if (index >= Math.min(awaitedIndex, targetIndex)) {
+        // The wait is only known to have lasted until the previous sample.
+        previousDelayNs = nowNs - elapsedNs - startTimeNs;
+        awaitedIndex = targetIndex;
+        startTimeNs = nowNs;
+      }
+      return Math.max(previousDelayNs, nowNs - startTimeNs);
+    }
   }
 }

@@ -1,2 +1,2 @@
-/** Compares the replicas, and moves the leadership away from a slow or partly connected one. */
+/** Compares the replicas, and runs the placement function on the leader. */
 package org.bilbrook.server.replica.health;

@@ -23,7 +23,6 @@ import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.replica.health.LeaderMonitor;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
 import org.slf4j.Logger;
@@ -112,7 +111,6 @@ public final class LogNodeService {
           service.startScrub();
           return true;
         });
-    LeaderMonitor.start(context, log);
     return log;
   }
 

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica.release;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -7,6 +8,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+import org.bilbrook.core.health.NodeReport;
 import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.release.FetchServer;
@@ -174,6 +176,11 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   @Override
   public boolean isFeedReachable() {
     return coordinator.getStatus().edgeCount() > 0;
+  }
+
+  @Override
+  public List<NodeReport> getEdgeReports() {
+    return coordinator.getEdgeReports();
   }
 
   @Override

@@ -1,8 +1,10 @@
 package org.bilbrook.server.replica.release;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongArrayQueue;
+import org.bilbrook.core.health.NodeReport;
 import org.bilbrook.protocol.feed.BatchEncryptor;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
@@ -50,7 +52,7 @@ final class ReleaseCoordinator {
   private final LongSupplier logEpoch;
   private final ChildRelays children;
   private final StripeWriter stripes;
-  private final EdgeMonitor edges;
+  private final EdgeMeter edges;
   private final ZoneDelayTable zoneDelays = new ZoneDelayTable();
   private final ReleaseSchedule schedule;
   private final BatchEncryptor encryptor;
@@ -72,6 +74,7 @@ final class ReleaseCoordinator {
   private long nextTimerTimeNs;
   private volatile long releasedBatchNumber;
   private volatile ObservedCommit observedCommit = new ObservedCommit(0, 0);
+  private volatile List<NodeReport> edgeReports = List.of();
   private volatile ReleaseStatus status = ReleaseStatus.INITIAL;
 
   ReleaseCoordinator(TreeNode node, LongSupplier logEpoch) {
@@ -80,7 +83,7 @@ final class ReleaseCoordinator {
     marketClock = node.marketClock();
     verifiedClock = new VerifiedClock(marketClock);
     NodePorts ports = node.config().ports();
-    edges = new EdgeMonitor(node);
+    edges = new EdgeMeter(node.settings().spreadTargetNs(), node.topology());
     children =
         new ChildRelays(
             node, ports.getDistributionPort(), ports.getDistributionDataPort(), this::onReport);
@@ -191,6 +194,11 @@ final class ReleaseCoordinator {
     return status;
   }
 
+  /** Thread-safe. */
+  List<NodeReport> getEdgeReports() {
+    return edgeReports;
+  }
+
   /** See {@link ChildRelays#hasSubscriber}. */
   boolean hasSubscriber(String relayName) {
     return children.hasSubscriber(relayName);
@@ -198,7 +206,7 @@ final class ReleaseCoordinator {
 
   private void runTimers(long nowNs) {
     children.runTimers(nowNs);
-    edges.updateHealth(nowNs);
+    edgeReports = edges.updateReports(nowNs);
     TreeTiming timing = edges.combineTimings();
     schedule.setTiming(timing);
     status =
@@ -207,13 +215,11 @@ final class ReleaseCoordinator {
             edges.getEdgeCount(),
             schedule.getMinBatchIntervalNs(),
             timing,
-            edges.getExcludedRelays(),
-            edges.getDrainCount(),
+            edges.listDrainedRelays(),
             edges.describeBottlenecks());
     if (!isLeading()) {
       return;
     }
-    edges.recordDrains();
     sendHeartbeat();
     if (heartbeatIndex % HEARTBEATS_PER_ZONE_UPDATE == 0) {
       var message = codec.startMessage(new ZoneDelaysEncoder());

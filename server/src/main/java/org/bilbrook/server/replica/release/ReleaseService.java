@@ -62,10 +62,6 @@ public final class ReleaseService {
         "release_excluded_relays",
         "Slow edge relays whose participants are told to move",
         () -> distributor.getStatus().excludedRelays().size());
-    metrics.addCounter(
-        "release_relay_drains",
-        "Slow edge relays whose participants this replica has told to move",
-        () -> distributor.getStatus().drainCount());
     return distributor;
   }
 }

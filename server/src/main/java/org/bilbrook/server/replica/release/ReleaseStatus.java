@@ -11,7 +11,6 @@ import org.bilbrook.server.node.release.TreeTiming;
  * @param minBatchIntervalNs batch interval that the tree can sustain
  * @param timing what the tree needs from the release schedule
  * @param excludedRelays slow edge relays whose participants are told to move
- * @param drainCount times that this replica, as the leader, has started that for a relay
  * @param bottlenecks the slowest edge relay and its stage, and each slow parent; empty if none lags
  */
 public record ReleaseStatus(
@@ -20,8 +19,7 @@ public record ReleaseStatus(
     long minBatchIntervalNs,
     TreeTiming timing,
     List<String> excludedRelays,
-    long drainCount,
     List<String> bottlenecks) {
   static final ReleaseStatus INITIAL =
-      new ReleaseStatus(0, 0, 0, TreeTiming.EMPTY, List.of(), 0, List.of());
+      new ReleaseStatus(0, 0, 0, TreeTiming.EMPTY, List.of(), List.of());
 }

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.bilbrook.core.health.NodeGroup;
+import org.bilbrook.core.health.PlacementAction;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -82,7 +84,11 @@ class TopologyTest {
   @Test
   void decodesWhatItEncodesAndRefusesEveryTruncation() {
     Topology topology =
-        TOPOLOGY.updateMember("edge", it -> it.withParents(List.of()).withDrained(true));
+        TOPOLOGY
+            .updateMember("edge", it -> it.withParents(List.of()))
+            .applyAction(
+                new PlacementAction(
+                    PlacementAction.Kind.DRAIN, NodeGroup.EDGE_RELAY, "edge", 1, 2, 3, 4, 5));
     byte[] content = TopologyCodec.encodeTopology(topology);
 
     assertEquals(topology, TopologyCodec.decodeTopology(content));

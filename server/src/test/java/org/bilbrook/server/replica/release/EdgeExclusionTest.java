@@ -2,32 +2,31 @@ package org.bilbrook.server.replica.release;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.feed.RelayReportDecoder;
 import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
-import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.release.ChildRelays;
 import org.bilbrook.server.node.release.ReleaseSettings;
-import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
-import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.server.setup.PortAllocator;
-import org.junit.jupiter.api.BeforeEach;
+import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.replica.health.SimulatedPlacement;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Two edge relays, after the return of relay-1. All participants leave an excluded relay. */
+/** Two edge relays, after the return of relay0. All participants leave an excluded relay. */
 class EdgeExclusionTest {
   private static final int PARTICIPANT_COUNT = 1000;
   private static final long OVERLOAD_LAG_NS = 20_000_000;
-  private static final List<String> RELAYS = List.of("relay-1", "relay-2");
+  private static final List<String> RELAYS = List.of("relay0", "relay1");
 
-  private EdgeMonitor monitor;
+  private final LiveTopology topology = SimulatedPlacement.createTopology(1, RELAYS.size());
+  private final EdgeMeter meter =
+      new EdgeMeter(ReleaseSettings.DEFAULTS.spreadTargetNs(), topology);
+  private final SimulatedPlacement placement =
+      new SimulatedPlacement(
+          topology, () -> meter.updateReports(this.nowNs), () -> this.nowNs, false);
   private int loadedIndex = 1;
   private int lateArrivalIndex = -1;
   private int firstReportingIndex;
@@ -35,29 +34,12 @@ class EdgeExclusionTest {
   private int moveCount;
   private long nowNs;
 
-  @BeforeEach
-  void createMonitor(@TempDir Path directory) throws IOException {
-    try (var ports = new PortAllocator()) {
-      ClusterConfig cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
-      monitor =
-          new EdgeMonitor(
-              new TreeNode(
-                  cluster,
-                  cluster.getNode("replica-1"),
-                  ReleaseSettings.DEFAULTS,
-                  null,
-                  null,
-                  null,
-                  null));
-    }
-  }
-
   @Test
   void movesParticipantsOnceIfLagFollowsThem() {
     runReports(50, index -> index == loadedIndex ? OVERLOAD_LAG_NS : 0);
 
     assertEquals(1, moveCount);
-    assertEquals(List.of(), monitor.getExcludedRelays());
+    assertEquals(List.of(), meter.listDrainedRelays());
   }
 
   @Test
@@ -66,17 +48,17 @@ class EdgeExclusionTest {
     runReports(15, _ -> 0);
     runReports(2, index -> index == 0 ? OVERLOAD_LAG_NS : 0);
 
-    assertEquals(List.of("relay-1"), monitor.getExcludedRelays());
+    assertEquals(List.of("relay0"), meter.listDrainedRelays());
   }
 
   @Test
-  void excludesRelayForLateArrivalsDespiteLoadLimitOfOther() {
+  void excludesRelayForLateArrivalsAlthoughEarlierDrainDidNotHelp() {
     runReports(20, index -> index == loadedIndex ? OVERLOAD_LAG_NS : 0);
     lateArrivalIndex = loadedIndex;
 
     runReports(2, _ -> 0);
 
-    assertEquals(List.of(RELAYS.get(lateArrivalIndex)), monitor.getExcludedRelays());
+    assertEquals(List.of(RELAYS.get(lateArrivalIndex)), meter.listDrainedRelays());
   }
 
   @Test
@@ -94,7 +76,7 @@ class EdgeExclusionTest {
 
     runReports(32, index -> index == 1 ? OVERLOAD_LAG_NS : 0);
 
-    assertEquals(List.of("relay-2"), monitor.getExcludedRelays());
+    assertEquals(List.of("relay1"), meter.listDrainedRelays());
   }
 
   /** Batches as short as the first few participants need would overload the other relay. */
@@ -102,20 +84,20 @@ class EdgeExclusionTest {
   void keepsBatchIntervalOfLoadedRelayWhileParticipantsReturnToOther() {
     for (int count = 1; count <= PARTICIPANT_COUNT / 2; count++) {
       int otherCount = PARTICIPANT_COUNT - count;
-      reportCost("relay-1", count, 8_000L * count);
-      reportCost("relay-2", otherCount, 10_000L * otherCount);
+      reportCost("relay0", count, 8_000L * count);
+      reportCost("relay1", otherCount, 10_000L * otherCount);
 
-      assertEquals(10_000L * otherCount, monitor.combineTimings().keyCostNs());
-      assertEquals(10_000L * otherCount, monitor.combineTimings().roundCostNs());
+      assertEquals(10_000L * otherCount, meter.combineTimings().keyCostNs());
+      assertEquals(10_000L * otherCount, meter.combineTimings().roundCostNs());
     }
   }
 
   @Test
   void ignoresCostOfRelayThatIsSlowForEachParticipant() {
-    reportCost("relay-1", 400, 2_000_000);
-    reportCost("relay-2", 600, 12_000_000);
+    reportCost("relay0", 400, 2_000_000);
+    reportCost("relay1", 600, 12_000_000);
 
-    assertEquals(2_000_000, monitor.combineTimings().keyCostNs());
+    assertEquals(2_000_000, meter.combineTimings().keyCostNs());
   }
 
   private void reportCost(String relay, int participantCount, long costNs) {
@@ -126,14 +108,14 @@ class EdgeExclusionTest {
             .participantCount(participantCount)
             .participantCapacity(4096);
     new TreeTiming(0, 0, 0, costNs, costNs, costNs, 0).encode(report);
-    monitor.recordReport(
+    meter.recordReport(
         relay,
         "",
         new RelayReportDecoder().wrapAndApplyHeader(report.buffer(), 0, new MessageHeaderDecoder()),
         nowNs);
   }
 
-  /** Each relay has half of the participants, until relay-2 takes all while relay-1 is down. */
+  /** Each relay has half of the participants, until relay1 takes all while relay0 is down. */
   private void restartFirstRelay() {
     isBalanced = true;
     runReports(1, _ -> 0);
@@ -160,15 +142,15 @@ class EdgeExclusionTest {
                 .arrivalLagNs(index == lateArrivalIndex ? OVERLOAD_LAG_NS : 0)
                 .participantCount(getParticipantCount(index))
                 .participantCapacity(4096);
-        monitor.recordReport(
+        meter.recordReport(
             RELAYS.get(index),
             "",
             new RelayReportDecoder()
                 .wrapAndApplyHeader(report.buffer(), 0, new MessageHeaderDecoder()),
             nowNs);
       }
-      monitor.updateHealth(nowNs);
-      if (monitor.getExcludedRelays().contains(RELAYS.get(loadedIndex))) {
+      placement.doWork();
+      if (meter.listDrainedRelays().contains(RELAYS.get(loadedIndex))) {
         loadedIndex = 1 - loadedIndex;
         moveCount++;
       }

@@ -7,25 +7,36 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import org.agrona.ExpandableArrayBuffer;
+import org.bilbrook.core.health.NodeGroup;
+import org.bilbrook.core.health.NodeReport;
+import org.bilbrook.core.health.PlacementAction.Kind;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceReportEncoder;
 import org.bilbrook.server.node.time.HostMarketClock;
+import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.replica.health.SimulatedPlacement;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Five ingresses with two workers each. The first one's link to the leader is too slow. */
-class IngressHealthTest {
+class IngressMeterTest {
   private static final long MILLISECOND_NS = 1_000_000;
   private static final int SOURCE_COUNT = 10;
   private static final List<Integer> SLOW_SOURCE_IDS = List.of(0, 1);
 
-  private final SequencerCounters counters = new SequencerCounters();
-  private final IngressHealth health = new IngressHealth(250 * MILLISECOND_NS, counters);
+  private final LiveTopology topology = SimulatedPlacement.createTopology(SOURCE_COUNT / 2, 1);
+  private List<NodeReport> reports = List.of();
+  private long nowNs;
+  private final IngressMeter meter =
+      new IngressMeter(
+          250 * MILLISECOND_NS, name -> topology.get().isDrained(name), it -> reports = it);
+  private final SimulatedPlacement placement =
+      new SimulatedPlacement(topology, () -> reports, () -> nowNs, false);
   private final List<Source> sources = new ArrayList<>();
   private IntToDoubleFunction utilizations = _ -> 0;
 
@@ -34,8 +45,9 @@ class IngressHealthTest {
     for (int sourceId = 0; sourceId < SOURCE_COUNT; sourceId++) {
       var source = new Source(sourceId);
       source.link = new SourceLink(new DiscardingConnection(), new HostMarketClock(() -> 0, 0));
+      source.sessionCount = 1;
       sources.add(source);
-      health.addSource(source, "ingress-" + sourceId / 2);
+      meter.addSource(source, "ingress" + sourceId / 2);
     }
   }
 
@@ -49,7 +61,7 @@ class IngressHealthTest {
     }
 
     assertEquals(SLOW_SOURCE_IDS, getExcludedSourceIds());
-    assertEquals(1, counters.drainCount.get());
+    assertEquals(1, placement.getExecutor().getActionCount(NodeGroup.INGRESS, Kind.DRAIN));
   }
 
   @Test
@@ -89,7 +101,9 @@ class IngressHealthTest {
       source.recordLiveness();
       source.recordWait(2 * MILLISECOND_NS, 250 * MILLISECOND_NS, true, false);
     }
-    health.updateSources(2 * MILLISECOND_NS, 5 * MILLISECOND_NS, true);
+    meter.updateSources(2 * MILLISECOND_NS, 5 * MILLISECOND_NS, true);
+    nowNs += 2 * MILLISECOND_NS;
+    placement.doWork();
   }
 
   private List<Integer> getExcludedSourceIds() {

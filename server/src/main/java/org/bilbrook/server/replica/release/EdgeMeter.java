@@ -5,45 +5,41 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.bilbrook.core.health.PeerHealth;
+import org.bilbrook.core.health.LagDetector;
+import org.bilbrook.core.health.NodeGroup;
+import org.bilbrook.core.health.NodeReport;
+import org.bilbrook.core.health.NodeReport.Condition;
 import org.bilbrook.protocol.sbe.feed.RelayReportDecoder;
-import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.ChildRelays;
-import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.bilbrook.server.node.topology.Member;
+import org.bilbrook.server.node.topology.Topology;
 
 /**
- * Compares the edge relays' reports: what the schedule must allow for, and which relays are slow.
+ * Measures the edge relays by their reports, for the release schedule and the placement function.
  */
-final class EdgeMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(EdgeMonitor.class);
+final class EdgeMeter {
   private static final long MIN_LAG_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A wide spread target means noisy hosts, on which a short lag costs less than a move. */
   private static final int LAG_WINDOW_PER_SPREAD_TARGET = 115;
-
-  private static final long HOLD_DOWN_NS = TimeUnit.SECONDS.toNanos(10);
-
-  /** For this long, a relay is not given back a load that has also made its successor lag. */
-  private static final long LOAD_LIMIT_DURATION_NS = TimeUnit.MINUTES.toNanos(1);
-
-  /** Covers the 10 to 20 s after which participants return to their preferred relay. */
-  private static final long RETURN_PERIOD_NS = TimeUnit.SECONDS.toNanos(30);
 
   /** After this time without a report, a relay is no longer waited for. */
   private static final long REPORT_TIMEOUT_NS = 10 * ChildRelays.HEARTBEAT_INTERVAL_NS;
 
   private static final class Edge {
     final String name;
-    final PeerHealth.Node health;
+    final LagDetector.Node node;
     TreeTiming timing = TreeTiming.EMPTY;
+    NodeReport.Load load = NodeReport.Load.NONE;
     String slowParent = "";
     boolean isReporting;
     long reportTimeNs;
@@ -51,44 +47,34 @@ final class EdgeMonitor {
     int participantCount;
     long arrivalLagNs;
     long lagNs;
-    int loadLimit = Integer.MAX_VALUE;
-    long loadLimitEndNs;
-    boolean wasExcluded;
-    boolean isDrainRecorded;
 
-    /** The participants that it had when its reports stopped, until the return period ends. */
-    int displacedCount;
-
-    long returnEndNs;
-    long lateArrivalDurationNs;
-
-    Edge(String name, PeerHealth.Node health) {
+    Edge(String name, LagDetector.Node node) {
       this.name = name;
-      this.health = health;
+      this.node = node;
+    }
+
+    boolean isArrivalLate() {
+      return arrivalLagNs > lagNs / 2;
     }
   }
 
   private final long spreadTargetNs;
-  private final long windowNs;
-  private final PeerHealth health;
+  private final Supplier<Topology> topology;
+  private final LagDetector detector;
   private final Map<String, Edge> edgesByName = new LinkedHashMap<>();
-  private long drainCount;
 
-  EdgeMonitor(TreeNode node) {
-    spreadTargetNs = node.settings().spreadTargetNs();
-    windowNs = Math.max(MIN_LAG_WINDOW_NS, LAG_WINDOW_PER_SPREAD_TARGET * spreadTargetNs);
-    health = new PeerHealth(spreadTargetNs, windowNs, HOLD_DOWN_NS);
-    for (NodeConfig relay : node.cluster().getEdgeRelays()) {
-      edgesByName.put(relay.name(), new Edge(relay.name(), health.addNode()));
-    }
+  EdgeMeter(long spreadTargetNs, Supplier<Topology> topology) {
+    this.spreadTargetNs = spreadTargetNs;
+    this.topology = topology;
+    long windowNs = Math.max(MIN_LAG_WINDOW_NS, LAG_WINDOW_PER_SPREAD_TARGET * spreadTargetNs);
+    detector = new LagDetector(spreadTargetNs, windowNs, true);
   }
 
   /** Records a report, unless a newer one has already come through another parent. */
   void recordReport(String relay, String slowParent, RelayReportDecoder report, long nowNs) {
-    // An edge relay that was added since this replica started counts too.
     Edge edge =
         report.participantCapacity() > 0
-            ? edgesByName.computeIfAbsent(relay, name -> new Edge(name, health.addNode()))
+            ? edgesByName.computeIfAbsent(relay, name -> new Edge(name, detector.addNode()))
             : null;
     if (edge == null || (edge.isReporting && report.timeNs() - edge.reportTimeNs <= 0)) {
       return;
@@ -100,60 +86,43 @@ final class EdgeMonitor {
     edge.slowParent = slowParent;
     edge.arrivalLagNs = report.arrivalLagNs();
     edge.lagNs = Math.max(report.arrivalLagNs(), report.sendLagNs());
-    edge.health.setDelayNs(edge.lagNs);
+    edge.node.setDelayNs(edge.lagNs);
     edge.participantCount = report.participantCount();
-    edge.health.setLoad(
-        edge.participantCount, Math.min(getLoadLimit(edge), report.participantCapacity()));
+    edge.node.setClientCount(edge.participantCount);
+    // The batch interval absorbs a worker's running time, so only its wait for a CPU counts.
+    edge.load =
+        new NodeReport.Load(
+            edge.participantCount,
+            edge.participantCount,
+            report.participantCapacity(),
+            report.processorWaitShare(),
+            1,
+            false);
   }
 
-  /** Updates the exclusions. Call it every {@link ChildRelays#HEARTBEAT_INTERVAL_NS}. */
-  void updateHealth(long nowNs) {
+  /** Compares the relays. Call it every {@link ChildRelays#HEARTBEAT_INTERVAL_NS}. */
+  List<NodeReport> updateReports(long nowNs) {
+    Set<String> drainedNames = topology.get().findDrainedNames();
     for (Edge edge : edgesByName.values()) {
       if (edge.isReporting && nowNs - edge.receiveTimeNs > REPORT_TIMEOUT_NS) {
         edge.isReporting = false;
-        edge.health.clearDelay();
-        edge.health.setLoad(0, 0);
-        edge.displacedCount = Math.max(edge.displacedCount, edge.participantCount);
+        edge.node.clearDelay();
+        edge.load = NodeReport.Load.NONE;
       }
-      if (!edge.isReporting) {
-        edge.returnEndNs = nowNs + RETURN_PERIOD_NS;
-      } else if (nowNs - edge.returnEndNs >= 0) {
-        edge.displacedCount = 0;
-      }
-      reviewArrivals(edge);
+      edge.node.setDrained(drainedNames.contains(edge.name));
     }
-    health.updateNodes(ChildRelays.HEARTBEAT_INTERVAL_NS);
-    edgesByName.values().forEach(edge -> updateLoadLimit(edge, nowNs));
-  }
-
-  /** Logs and counts the changes of exclusion, on which only a leader acts. */
-  void recordDrains() {
-    for (Edge edge : edgesByName.values()) {
-      if (edge.isDrainRecorded != edge.health.isExcluded()) {
-        edge.isDrainRecorded = edge.health.isExcluded();
-        drainCount += edge.isDrainRecorded ? 1 : 0;
-        LOG.warn(
-            "{} relay {} with {} participants: {}",
-            edge.isDrainRecorded ? "Draining" : "Readmitting",
-            edge.name,
-            edge.participantCount,
-            streamReportingEdges().map(EdgeMonitor::describeLag).collect(Collectors.joining("; ")));
-      }
-    }
-  }
-
-  long getDrainCount() {
-    return drainCount;
+    detector.updateNodes(ChildRelays.HEARTBEAT_INTERVAL_NS);
+    return edgesByName.values().stream().map(EdgeMeter::createReport).toList();
   }
 
   int getEdgeCount() {
     return (int) streamReportingEdges().count();
   }
 
-  List<String> getExcludedRelays() {
-    return edgesByName.values().stream()
-        .filter(edge -> edge.health.isExcluded())
-        .map(edge -> edge.name)
+  List<String> listDrainedRelays() {
+    return topology.get().getMembers(NodeRole.RELAY).stream()
+        .filter(Member::isDrained)
+        .map(Member::name)
         .toList();
   }
 
@@ -163,7 +132,7 @@ final class EdgeMonitor {
     streamReportingEdges()
         .filter(edge -> edge.lagNs > spreadTargetNs)
         .max(Comparator.comparingLong(edge -> edge.lagNs))
-        .map(EdgeMonitor::describeLag)
+        .map(EdgeMeter::describeLag)
         .ifPresent(descriptions::add);
     streamReportingEdges()
         .filter(edge -> !edge.slowParent.isEmpty())
@@ -206,52 +175,21 @@ final class EdgeMonitor {
         selectMaxWithoutOutliers(timings, TreeTiming::maxLeadNs));
   }
 
-  /**
-   * A relay that has restarted has no send lag until its participants return. That does not show
-   * that it could carry those of the relay that took them, too.
-   */
-  private static int getLoadLimit(Edge edge) {
-    return edge.participantCount < edge.displacedCount
-        ? Math.min(edge.loadLimit, edge.displacedCount)
-        : edge.loadLimit;
-  }
-
-  /** Late arrivals do not follow the participants, so no load limit may keep them on that relay. */
-  private void reviewArrivals(Edge edge) {
-    boolean isLate =
-        edge.isReporting && edge.health.isLagging() && !edge.wasExcluded && !hasSendLag(edge);
-    edge.lateArrivalDurationNs =
-        isLate ? edge.lateArrivalDurationNs + ChildRelays.HEARTBEAT_INTERVAL_NS : 0;
-    if (edge.lateArrivalDurationNs >= windowNs) {
-      for (Edge other : edgesByName.values()) {
-        if (other.isReporting && !other.equals(edge)) {
-          other.loadLimit = Integer.MAX_VALUE;
-          other.displacedCount = 0;
-        }
-      }
+  private static NodeReport createReport(Edge edge) {
+    Condition condition = Condition.HEALTHY;
+    if (!edge.isReporting) {
+      condition = Condition.UNAVAILABLE;
+    } else if (edge.node.isSlow()) {
+      condition = edge.isArrivalLate() ? Condition.IMPAIRED : Condition.SLOW;
     }
-  }
-
-  /**
-   * An excluded relay has no participants, and so no send lag. Without a limit it would seem able
-   * to relieve the relay that took them, and the two would be excluded in turn.
-   */
-  private void updateLoadLimit(Edge edge, long nowNs) {
-    boolean isExcluded = edge.health.isExcluded();
-    if (isExcluded) {
-      edge.loadLimitEndNs = nowNs + LOAD_LIMIT_DURATION_NS;
-      if (!edge.wasExcluded && hasSendLag(edge)) {
-        edge.loadLimit = Math.max(0, edge.participantCount - 1);
-      }
-    } else if (nowNs - edge.loadLimitEndNs >= 0
-        || (edge.wasExcluded && streamReportingEdges().noneMatch(this::hasSendLag))) {
-      edge.loadLimit = Integer.MAX_VALUE;
-    }
-    edge.wasExcluded = isExcluded;
-  }
-
-  private boolean hasSendLag(Edge edge) {
-    return edge.lagNs > spreadTargetNs && edge.arrivalLagNs <= edge.lagNs / 2;
+    return new NodeReport(
+        edge.name,
+        NodeGroup.EDGE_RELAY,
+        condition,
+        edge.node.describeLag(),
+        edge.load,
+        0,
+        edge.isArrivalLate() ? "its batches arrive late" : "it sends late");
   }
 
   private Stream<Edge> streamReportingEdges() {
@@ -260,9 +198,7 @@ final class EdgeMonitor {
 
   private static String describeLag(Edge edge) {
     String stage =
-        edge.arrivalLagNs > edge.lagNs / 2
-            ? "receiving from its parents"
-            : "sending to its participants";
+        edge.isArrivalLate() ? "receiving from its parents" : "sending to its participants";
     return "%s is %d ms late in %s"
         .formatted(edge.name, TimeUnit.NANOSECONDS.toMillis(edge.lagNs), stage);
   }
