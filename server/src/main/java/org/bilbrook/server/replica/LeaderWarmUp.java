@@ -90,7 +90,7 @@ final class LeaderWarmUp {
   }
 
   private void runRound(int round) {
-    sessionId = (round + 1) / 2;
+    sessionId = (round + 1L) / 2;
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       sendClockSummary(gatewayId);
       requestLogon(gatewayId, round);
