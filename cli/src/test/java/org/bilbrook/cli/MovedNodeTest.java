@@ -1,6 +1,7 @@
 package org.bilbrook.cli;
 
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -8,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.agrona.CloseHelper;
+import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
+import org.bilbrook.server.node.admin.FirmSpec;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
@@ -27,7 +30,7 @@ class MovedNodeTest {
 
   @BeforeEach
   void startCluster() throws IOException {
-    LocalTopology topology = LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1);
+    LocalTopology topology = LocalTopology.createDefault().withIngresses(1, 1).withRelays(2, 1);
     cluster = LocalCluster.start(directory.resolve("cluster"), topology);
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
   }
@@ -74,6 +77,29 @@ class MovedNodeTest {
 
       assertTrue(moved.getHandle().isAlive(), moved::readOutput);
       assertTrue(status.contains("Cluster local is ready"), status);
+    }
+  }
+
+  @Test
+  void participantFindsMovedRelayWithoutNewCredentials() throws Exception {
+    List<Credentials> firms =
+        cluster.addFirms(
+            List.of(FirmSpec.createGateway("trader"), FirmSpec.createParticipant("reader")));
+    NodeConfig node = cluster.getConfig().getNode("relay-2");
+    cluster.getNode(node.name()).stop();
+
+    try (var feed = new FeedRecorder(firms.getLast());
+        var sender = new OrderSender(firms.getFirst(), 0);
+        CommandProcess moved = startMovedNode(node, ports.allocatePorts(node.getPortCount()))) {
+      waitUntilReady();
+      sender.awaitAcknowledgements(100);
+      feed.awaitPayloads(100);
+      cluster.getNode("relay-1").kill();
+      sender.awaitAcknowledgements(1000);
+      sender.finishSending();
+
+      List<String> expected = OrderSender.mergeAcknowledgements(1, sender);
+      assertEquals(expected, feed.awaitPayloads(expected.size()), moved::readOutput);
     }
   }
 
