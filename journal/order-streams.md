@@ -32,6 +32,7 @@ the horizon, a timer at the worker, and another at the leader. Orders were still
 
 - A reversal renewed a dead client's lease for good, because its predecessor had already reported the disconnection. A session that has ended is no longer awaited.
 - The worker's timer first ignored its own stalls, and a silent gateway was then awaited for 400 ms. It now ignores them only while frames arrive.
+- The datagram copy of a moved session's first frame overtook it, and the frame was then a protocol error, which ended the client. Datagrams now count only after that frame.
 - A drained worker that was catching up was evicted after 500 ms of lag. It now has the same grace as one that reconnects after a long outage.
 
 ## Cost

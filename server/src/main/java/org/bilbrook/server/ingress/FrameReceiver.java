@@ -121,7 +121,8 @@ final class FrameReceiver implements DatagramHandler {
       if (session.datagrams.checkDelay(frame.probe.getMonotonicNs(), nowNs, toleranceNs)) {
         requestStream(session);
       }
-      if (frame.firstGatewaySequence > session.nextGatewaySequence) {
+      // The first frame on the stream fixes where a moved session starts.
+      if (session.canSkip || frame.firstGatewaySequence > session.nextGatewaySequence) {
         requestStream(session);
       } else {
         monitor.recordDatagram();

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import org.bilbrook.protocol.DisconnectCode;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +129,20 @@ class OrderStreamTest {
   }
 
   @Test
+  void acceptsFirstFrameThatItsDatagramCopyHasOvertaken() {
+    logOnRawGateway("ingress0", 1);
+    RawGateway second = logOnRawGateway("ingress1", 2);
+    ByteBuffer frame = second.createFrame(8);
+    second.sendDatagram(second.encryptDatagram(Arrays.copyOf(frame.array(), frame.limit())));
+    fixture.simulation.runFor(300_000);
+    second.sendMessage(frame);
+    fixture.runMilliseconds(30);
+
+    assertNull(second.disconnectCode);
+    assertEquals(Map.of(1L, "ACKNOWLEDGED"), second.outcomes);
+  }
+
+  @Test
   void closesPreviousSessionOfClientThatKeepsBoth() {
     RawGateway first = logOnRawGateway("ingress0", 1);
     RawGateway second = logOnRawGateway("ingress1", 2);
@@ -150,6 +166,7 @@ class OrderStreamTest {
 
   private RawGateway logOnRawGateway(String ingressHost, int attempt) {
     var gateway = new RawGateway(fixture, ingressHost);
+    gateway.gatewayId = RAW_GATEWAY_ID;
     gateway.sendMessage(
         RawGateway.createLogon(RAW_GATEWAY_ID, INSTANCE_ID)
             .putLong(16, attempt)

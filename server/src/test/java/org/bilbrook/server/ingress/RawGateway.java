@@ -36,7 +36,7 @@ final class RawGateway implements ConnectionHandler {
   DisconnectCode disconnectCode;
   String disconnectReason;
   private final OrderEntryFixture fixture;
-  private int gatewayId;
+  int gatewayId;
   private DatagramCipher cipher;
   private long datagramNumber;
   private long echoNs;
