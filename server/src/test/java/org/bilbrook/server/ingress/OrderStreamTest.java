@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Map;
 import org.bilbrook.protocol.DisconnectCode;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,7 +132,9 @@ class OrderStreamTest {
     logOnRawGateway("ingress0", 1);
     RawGateway second = logOnRawGateway("ingress1", 2);
     ByteBuffer frame = second.createFrame(8);
-    second.sendDatagram(second.encryptDatagram(Arrays.copyOf(frame.array(), frame.limit())));
+    byte[] copy = new byte[frame.limit()];
+    frame.get(0, copy);
+    second.sendDatagram(second.encryptDatagram(copy));
     fixture.simulation.runFor(300_000);
     second.sendMessage(frame);
     fixture.runMilliseconds(30);
