@@ -18,6 +18,9 @@ import java.util.Arrays;
 final class OffsetFilter {
   private static final double FLOOR_CHANGE_NS = 300_000;
 
+  /** The first block waits this long for enough transits to estimate their queueing. */
+  private static final double MAX_FIRST_BLOCK_NS = 200e6;
+
   /** A sudden change: its probability per block, and the deviation that it adds to each state. */
   private record Change(
       double probability, double offsetNs, double rate, double uplinkNs, double downlinkNs) {}
@@ -101,9 +104,15 @@ final class OffsetFilter {
     best.addRate(rate, variance);
   }
 
-  /** Ends the block at the gateway's time {@code endNs}; returns false if it lacks a direction. */
+  /** Ends the block at the gateway's time {@code endNs}; returns false if it lacks transits. */
   boolean closeBlock(double endNs) {
     if (!uplink.hasTransit() || !downlink.hasTransit()) {
+      return false;
+    }
+    // A logon can leave the first block one probe, and floors from that stay uncertain for seconds.
+    if (blockCount == 0
+        && endNs < MAX_FIRST_BLOCK_NS
+        && Double.isInfinite(uplink.estimateMaxQueueingNs() + downlink.estimateMaxQueueingNs())) {
       return false;
     }
     double elapsedNs = blockCount == 0 ? 0 : endNs - timeNs;

@@ -46,6 +46,21 @@ class ClockHistoryTest {
     assertRefutedWithError(-500);
   }
 
+  /** A clock that has moved is penalized by twice its slew's deviation, less 14 us. */
+  @Test
+  void logonJustBeforeEndOfBlockLeavesSlewPrecise() {
+    refuteClock(-500);
+    for (int count = 0; count < 40; count++) {
+      market.logOn(gateway, 0);
+      gateway.skipUntil(market.getTimeS() + 0.046);
+      market.runFor(1);
+
+      int deviationNs = gateway.estimator.createSummary().slewDeviationNs();
+      assertTrue(
+          deviationNs < 14_000, "slewDeviationNs is " + deviationNs + " after logon " + count);
+    }
+  }
+
   @Test
   void sessionWithoutEchoKeepsCorrection() {
     refuteClock(-500);
