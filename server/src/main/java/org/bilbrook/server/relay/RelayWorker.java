@@ -52,7 +52,7 @@ public final class RelayWorker implements Agent {
     tickets = new TicketAcceptor(node, ports.getFirmDataPort(workerIndex));
     nextTimerTimeNs = node.getMonotonicTimeNs();
     nextStatusTimeNs = nextTimerTimeNs;
-    capacity = new SendCapacity(nextTimerTimeNs);
+    capacity = new SendCapacity(node.settings().maxBatchIntervalNs(), nextTimerTimeNs);
     connections = new ControlConnections(context, tickets, capacity, sessions);
     acceptor =
         new FirmAcceptor(

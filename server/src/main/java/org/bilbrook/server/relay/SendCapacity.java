@@ -13,6 +13,10 @@ final class SendCapacity {
 
   private static final long RATE_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Batches follow commits, so they are rarely more frequent under a smaller maximum interval. */
+  private static final long MIN_BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final long batchIntervalNs;
   private final SendCost keyCost = new SendCost();
   private final SendCost writeCost = new SendCost();
 
@@ -20,7 +24,8 @@ final class SendCapacity {
   private long periodBytes;
   private double feedBytesPerNs;
 
-  SendCapacity(long nowNs) {
+  SendCapacity(long maxBatchIntervalNs, long nowNs) {
+    batchIntervalNs = Math.max(MIN_BATCH_INTERVAL_NS, maxBatchIntervalNs);
     periodStartNs = nowNs;
   }
 
@@ -45,8 +50,9 @@ final class SendCapacity {
   }
 
   /**
-   * Returns how many participants fit at the recent feed rate. Only the cost per byte counts,
-   * because longer batches absorb the cost per write.
+   * Returns how many participants fit at the recent feed rate. Each also costs a key and a
+   * ciphertext write in every longest batch interval. That counts on an idle market too, because
+   * participants log on before it opens.
    */
   int computeParticipantCapacity(long nowNs) {
     if (nowNs - periodStartNs >= RATE_PERIOD_NS) {
@@ -55,7 +61,8 @@ final class SendCapacity {
       periodBytes = 0;
     }
     double costNsPerByte = writeCost.getMeanNs() * (SendCost.getLengthFactor(1) - 1);
-    return Math.clamp(
-        (long) (MAX_UTILIZATION / (feedBytesPerNs * costNsPerByte)), 1, MAX_PARTICIPANT_COUNT);
+    double batchUtilization = (double) (getKeyCostNs() + getWriteCostNs(0)) / batchIntervalNs;
+    double participantUtilization = batchUtilization + feedBytesPerNs * costNsPerByte;
+    return Math.clamp((long) (MAX_UTILIZATION / participantUtilization), 1, MAX_PARTICIPANT_COUNT);
   }
 }

@@ -43,6 +43,25 @@ class RelayLimitsTest {
     assertEquals(List.of(Status.TOO_MANY_CONNECTIONS), logOn(createParticipant()).statuses);
   }
 
+  /** Participants log on before the market opens, when no batch has shown what it costs. */
+  @Test
+  void admitsOnAnIdleMarketOnlyWhatTheLongestBatchIntervalCarries() throws IOException {
+    tree =
+        new SimulatedTree(
+            1,
+            directory,
+            LocalTopology.createDefault()
+                .withRelays(1, 1)
+                .withSetting("release.max_batch_interval", "\"1ms\""));
+    tree.runBatches(0);
+
+    // 90% of 1 ms, at the initial estimate of 8 us each for a key and a ciphertext.
+    for (int count = 0; count < 56; count++) {
+      assertEquals(List.of(), logOn(createParticipant()).statuses);
+    }
+    assertEquals(List.of(Status.TOO_MANY_CONNECTIONS), logOn(createParticipant()).statuses);
+  }
+
   /**
    * One of 32 workers may hold 8 MiB, and each reader of old history holds a fetch of 2 MiB. The
    * larger socket buffer fills just after the second fetch has been requested.
