@@ -1,8 +1,8 @@
 # A client stays on a node whose link to it is faulty
 
-**Open.** Found by [a seed search](overload-simulation.md#several-lasting-faults). One fault suffices in each case, and another node is healthy.
+Found by [a seed search](overload-simulation.md#several-lasting-faults). One fault suffices in each case, and another node is healthy.
 
-| Fault | Effect | Expected failure in `LastingFaultsTest` |
+| Fault | Effect | Test in `LastingFaultsTest` |
 |---|---|---|
 | An ingress's replies are throttled below their rate: 3 to 10 kB/s, and 5 in the test; at 2.5 kB/s the gateways leave | Its gateways had no current outcome after 10 s | `gatewaysLeaveIngressWithThrottledReplies` |
 | An ingress receives nothing from its gateways, but they hear it | They stall for about 5 s; in four runs with further faults, one had not recovered after 10 s | `gatewaysLeaveIngressThatReceivesNoFrames` |
@@ -13,4 +13,5 @@ The same fault of a relay is [fixed](endpoint-selector.md): `participantLeavesRe
 for a backlog only if several firms have it. Only the client can compare its links to two nodes, so the fix is to keep two connections and compare the progress that each reports,
 including the progress on the client's own frames.
 
-Once this is fixed, `LastingFaults` should draw faults on the clients' links too.
+**Fix.** The [endpoint selector](endpoint-selector.md) does that. Progress alone did not find the throttled replies within 3 s, because their lag grows slowly; the
+comparison of transit times does. `LastingFaults` does not draw faults on the clients' links yet.

@@ -14,22 +14,17 @@ Found by an independent model tester of [the handover's fix](bug-punctual-orders
 **A regression.** An independent model tester of that deferral found that it could outlast the 1 s of cancel on disconnect, which ended a
 live client's session. That timer now stops while the gateway's logon is deferred.
 
-**Still open.** In these cases punctual orders are refused as `OVERLOADED`. A fix was tried only for the first.
+**Later fixes,** with [order streams](order-streams.md).
 
-| Case | Refused | Obstacle |
-|---|---|---|
-| An outage exceeds 10 s | The orders from then on, because the worker closes its sessions | A worker that reaches no replica cannot tell an outage from its own isolation, in which its gateways must move |
-| An ingress is [excluded](peer-health.md) while it resends its backlog | The part that is older than 800 ms | Without the exclusion, the whole market would wait for a slow link |
-| A gateway changes its worker during an outage | Those since the change, or all that are older than 800 ms | A handover's wait is part of the declared bound, which is limited to 1 s |
+| Case | Fix |
+|---|---|
+| An outage over 10 s refused the orders from then on, because the worker closed its sessions | It keeps them. The client compares two workers' progress, which tells an outage from one worker's isolation |
+| An ingress was drained while it resent its backlog, and the part older than 800 ms was refused | Its gateways move without a resend, and it delivers the rest |
 
-Without the timeout of 10 s, an outage of 11 s refused nothing. But a gateway that had no standby connection when its worker was isolated
-was still there after 30 s, without any outcome, so the timeout stays.
-
-After that timeout the workers reject logons, which can [end a live client's session](bug-session-end-after-long-outage.md).
+A gateway that loses its worker during an outage remains a [limit in principle](../docs/concepts/limits.md#an-ingress-that-crashes-in-a-long-outage).
 
 **Cost.** After such an outage, an ingress that stays away and whose gateways do not leave it stops the market for 1 s more.
 So does one that crashes over 1.8 s into the outage, whose gateways then have 1 s more of their orders refused.
-A gateway that reconnects during a catch-up waits for it.
 
-**Test.** `LongOutageTest` and `SessionEndTest.publishesNoEndWhileReconnectionIsDeferred`. `refusesNothingAfterOutageOfElevenSeconds` and
-`refusesNothingWhenOneIngressCatchesUpSlowly` are expected to fail.
+
+**Test.** `LongOutageTest` and `SessionEndTest.publishesNoEndWhileReconnectionIsDeferred`. 

@@ -17,6 +17,19 @@ the horizon, a timer at the worker, and another at the leader. Orders were still
   The same reversal undoes a move that the client abandons.
 - **One hold, with one timer.** The leader tells the worker how much of `eviction_timeout` remains, and the worker ends the hold in line with its runs.
 
+## The gateway's choice of an ingress
+
+A worker guessed whether it was cut off, with a TCP probe and two timeouts, and closed its sessions if so. Now it only reports when the leader last heard from
+it, and the client's [selector](endpoint-selector.md) compares two reports. Wiring that in found five faults:
+
+| Fault | Fix |
+|---|---|
+| In an outage the workers stop a few milliseconds apart, so half the gateways moved after 500 ms, and up to 4,675 retained orders were refused | A small, constant difference is no lag |
+| A gateway without a standby connection stayed at an isolated worker for 1.36 s, instead of under 400 ms | A repeated position starts the next attempt at once, and the leader keeps inviting an evicted gateway |
+| `Standby` took each token of the logon limit, so a throttled client never logged on | It also pays for the logon that follows |
+| Every first logon now follows a `Standby`, and a delayed one could have fenced a successor | It has its connection's time |
+| The first dial's delay applied again after each attempt at a silent node | It applies once |
+
 ## Options that were not built
 
 | Option | Why not |

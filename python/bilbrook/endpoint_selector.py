@@ -132,6 +132,7 @@ class _Link:
         self._last_send_time_ns = self._last_arrival_time_ns = 0
         # The best position of any server at `_target_time_ns`, which this one has yet to reach.
         self._target: ServerProgress | None = None
+        self._previous_best: ServerProgress | None = None
         self._target_time_ns = self._advance_time_ns = now_ns
         self._is_target_overdue = self._is_behind = False
 
@@ -145,6 +146,10 @@ class _Link:
         if self.host.impaired_end_ns > now_ns:
             return _Health.IMPAIRED
         return _Health.DRAINING if self.is_draining else _Health.HEALTHY
+
+    def is_stalled(self) -> bool:
+        """Returns whether the last report repeated the one before it."""
+        return self.status_time_ns != self._advance_time_ns
 
     def is_healthy_and_advancing(self, now_ns: int) -> bool:
         return (
@@ -180,7 +185,14 @@ class _Link:
         if reported != self.progress:
             self._advance_time_ns = now_ns
         self.progress, self.status_time_ns, self.is_silent = reported, now_ns, False
-        is_best = not reported.is_before(best)
+        # In an outage all servers stop, at slightly different positions.
+        is_outage = (
+            best == self._previous_best
+            and reported.term == best.term
+            and best.position_ns - reported.position_ns <= max_lag_ns // 2
+        )
+        self._previous_best = best
+        is_best = is_outage or not reported.is_before(best)
         if is_best or self._target is None or not reported.is_before(self._target):
             self._is_behind = self._is_target_overdue and not is_best
             self._is_target_overdue = False
@@ -225,6 +237,7 @@ class EndpointSelector:
         # Servers that this search found no better. Each doubles the interval between attempts.
         self._discarded_count = 0
         self._received_frame_sequence = self._frame_progress_time_ns = 0
+        self._frame_report_time_ns = now_ns
         self._has_outstanding_frames = False
         self.on_endpoints((), now_ns)
 
@@ -294,8 +307,12 @@ class EndpointSelector:
             if self._has_outstanding_frames:
                 self._active.host.impaired_end_ns = now_ns
             self._frame_progress_time_ns = now_ns
+        elif now_ns - self._frame_report_time_ns > self._settings.max_lag_ns:
+            # After a pause of either side, the server may not have read its socket yet.
+            self._frame_progress_time_ns = now_ns
         elif now_ns - self._frame_progress_time_ns > self._settings.max_lag_ns:
             self.on_impaired(self._active.endpoint, now_ns)
+        self._frame_report_time_ns = now_ns
         self._received_frame_sequence = received_sequence
         self._has_outstanding_frames = received_sequence < sent_sequence
 
@@ -440,7 +457,11 @@ class EndpointSelector:
         settings, active, preferred = self._settings, self._active, self._hosts[0]
         if not is_searching and preferred.is_in_use:
             return _TIMEOUT_NS
-        is_urgent = not active or (is_searching and not active.is_healthy_and_advancing(now_ns))
+        is_urgent = (
+            not active
+            or (is_searching and not active.is_healthy_and_advancing(now_ns))
+            or (len(self._links) == 1 and active.is_stalled())
+        )
         pause_ns = interval_ns = (
             settings.dial_interval_ns if is_urgent else settings.standby_delay_ns
         )

@@ -57,7 +57,7 @@
     <field name="isReconnect" id="5" type="Flag" description="The instance has had a session, so it must not displace another instance"/>
     <field name="isPublisher" id="6" type="Flag" description="Results have no window"/>
     <field name="cancelsOnDisconnect" id="7" type="Flag" description="The feed gets the end of this session"/>
-    <field name="connectTimeNs" id="8" type="int64" description="The market time at which the source accepted the connection; on a standby connection, the logon"/>
+    <field name="connectTimeNs" id="8" type="int64" description="The market time of the logon; for a client's first, of its connection"/>
   </sbe:message>
   <sbe:message name="ClockSummaryReport" id="5" description="For each gateway about four times a second, and when its flags change. It is sent, and resent, ahead of the fragment during which it was made, and holds from the closedThroughNs of the previous fragment">
     <field name="gatewayId" id="1" type="uint16"/>
@@ -101,6 +101,7 @@
     <field name="isClockDoubtful" id="2" type="Flag"/>
     <field name="requiredFrameIntervalNs" id="3" type="int32"/>
     <field name="acceptsLogons" id="4" type="Flag"/>
+    <field name="isCutOff" id="9" type="Flag" description="The source has lost all its gateways, and closes no slot until they can have moved"/>
     <field name="utilization" id="5" type="float" description="The share of its time for which the source would be busy at the longest frame interval"/>
   </sbe:message>
   <sbe:message name="OutcomeQuery" id="13" description="To any replica: forwards a gateway's OutcomeRequest, whose outcomes are released">
@@ -116,6 +117,7 @@
 
   <sbe:message name="SourceStatus" id="26" description="From the leader, every 10 ms">
     <field name="leaderTimeNs" id="1" type="int64" description="The leader's monotonic time"/>
+    <field name="positionNs" id="8" type="int64" description="The market time at which the leader last received a fragment of this source, or declined to read one"/>
     <field name="mustEvacuate" id="2" type="Flag" description="The source is draining or excluded, and tells its gateways to move"/>
     <field name="frameIntervalNs" id="5" type="int32" description="The largest that a source with sessions requires"/>
     <field name="commitDelayNs" id="6" type="int64" description="From the arrival of the source's closed slot to its commit, without a queue: the wait for the slowest source, and the usual commit time"/>
@@ -126,8 +128,7 @@
   <sbe:message name="ReplicaHeartbeat" id="20" description="On connection, on a change of leadership and every 50 ms">
     <field name="leaderTerm" id="1" type="int64" description="The term in which the sender leads, or 0"/>
     <field name="epoch" id="2" type="int64" description="Valid from a leader. When it changes, the source discards its sessions and fragments before it resumes"/>
-    <field name="nextSequence" id="3" type="int64" description="The first sequence number that the sender has not applied"/>
-  </sbe:message>
+    </sbe:message>
   <sbe:message name="SourceAccepted" id="21" description="The source closes its established sessions that are not listed, as if EVICTED, resends its retained fragments in order, and sends DISCONNECT for each listed session that it lacks. The leader resends all unconfirmed outcomes">
     <field name="term" id="1" type="int64"/>
     <group name="sessions" id="2">

@@ -345,6 +345,10 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private void applyStatus(StatusDecoder message, long receiveTimeNs) {
     sequenceLimit = message.gatewaySequenceLimit();
     unreceivedSequence = message.nextGatewaySequence();
+    if (state == GatewayState.LOGGED_ON) {
+      connector.recordFrameProgress(
+          orders.getRunFirstSequence(), unreceivedSequence, receiveTimeNs);
+    }
     sender.applyReceipt(message, receiveTimeNs);
     sampler.recordServiceTime(message.marketTimeNs(), network.getArrivalTimeNs(receiveTimeNs));
     sender.setIntervals(message.frameIntervalNs(), message.lingerNs(), receiveTimeNs);

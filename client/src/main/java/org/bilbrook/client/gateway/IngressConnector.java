@@ -1,14 +1,19 @@
 package org.bilbrook.client.gateway;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.selection.EndpointSelector;
+import org.bilbrook.client.selection.SelectorSettings;
+import org.bilbrook.client.selection.ServerProgress;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.gateway.LogonAcceptedDecoder;
@@ -18,29 +23,21 @@ import org.bilbrook.transport.Network;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a gateway logged on. Besides the active link it keeps a standby link to another node, so
- * that a failover needs no handshake. On request it logs on there while the session continues, and
- * then swaps the links: the old connection becomes the standby. See journal/gateway-handover.md.
+ * Keeps a gateway logged on: it performs the actions of an {@link EndpointSelector} on {@link
+ * IngressLink}s, and reports their events to it. See journal/order-streams.md.
  */
 final class IngressConnector {
-
   private static final long SILENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
-
   private static final long CONNECT_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
+  private static final long DIAL_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
   /** A standby handshake starts after one to three times this, so that it delays no logon. */
   private static final long MIN_STANDBY_DELAY_NS = MILLISECONDS.toNanos(300);
 
-  /** Away from its preferred worker, a gateway tries that one as its standby this often. */
-  private static final long PREFERRED_RETRY_INTERVAL_NS = MILLISECONDS.toNanos(5000);
+  /** The leader handles a failed or slow ingress sooner, and knows whether others have capacity. */
+  private static final long MAX_LAG_NS = MILLISECONDS.toNanos(500);
 
-  /** A reconnection tries every node after this time, well within a session's lease. */
-  private static final long CONCURRENT_DIAL_DELAY_NS = MILLISECONDS.toNanos(250);
-
-  private static final int PREFERRED_INDEX = 0;
-  private static final int NO_INDEX = -1;
-
-  /** Receives the events of the active link. */
+  /** Receives the events of the session. */
   interface Listener {
     void onStatus(StatusDecoder message, long receiveTimeNs);
 
@@ -67,96 +64,62 @@ final class IngressConnector {
     void onRejected(DisconnectCode code, String reason);
   }
 
-  private enum State {
-    /** Without a session. A failure leads to the standby link, or else to the dialer. */
-    CONNECTING,
-    LOGGED_ON,
-    /** Logged on and told to leave: logs on as soon as a standby link is ready. */
-    MOVING,
-    CLOSED
-  }
-
-  private final List<Endpoint> endpoints;
-  private final boolean hasOneNode;
+  private final List<IngressLink> links = new ArrayList<>();
+  private final LinkListener linkListener = new LinkListener();
+  private final GatewaySettings settings;
+  private final Network network;
   private final NanoClock clock;
-  private final RandomGenerator random;
   private final Listener listener;
   private final long instanceId;
-  private final IngressDialer dialer;
+  private final EndpointSelector selector;
   private final LeaseRenewer renewer;
 
-  private IngressLink active;
-  private IngressLink standby;
+  /** The link of the latest session while that link is open, also if the session has ended. */
+  private @Nullable IngressLink active;
 
-  /**
-   * Tries the preferred worker, and replaces {@link #standby} only once that has accepted it. On
-   * the session's node it is no use in a failover, so it stays beside the standby link until a
-   * Move.
-   */
-  private IngressLink candidate;
+  /** The ingress of the latest session, or of the latest attempt since its link closed. */
+  private Endpoint currentEndpoint;
 
-  private boolean isCandidateStarted;
-  private long candidateEndNs;
+  private boolean hasSession;
+  private boolean hasLease;
+  private boolean isClosed;
   private long logonAttempt;
+  private long logonTimeNs;
   private long epoch;
   private volatile String receipt;
-  private long silenceTimeoutNs;
-  private boolean hasLoggedOn;
-  private boolean hasLease;
-  private State state = State.CONNECTING;
+  private long replyTimeoutNs = IngressLink.COLD_TIMEOUT_NS;
   private long dueNs;
   private String lastFailure = "no connection attempt has ended";
 
-  /** Whether the active link's open logon follows an eviction at {@link #evictionTimeNs}. */
-  private boolean isLogonAfterEviction;
-
-  private long evictionTimeNs;
-
-  private boolean isStandbyStarted;
-  private long standbyStartNs;
-
-  /** The search for a standby endpoint continues after this index. */
-  private int lastStandbyIndex = NO_INDEX;
-
   IngressConnector(
       GatewaySettings settings, Network network, RandomGenerator random, Listener listener) {
-    this.random = random;
+    this.settings = settings;
+    this.network = network;
     this.listener = listener;
-    endpoints = settings.ingresses();
     receipt = settings.receipt();
-    hasOneNode = endpoints.stream().map(Endpoint::node).distinct().count() == 1;
+    currentEndpoint = settings.ingresses().get(0);
     clock = network.getClock();
     instanceId = random.nextLong();
     renewer = new LeaseRenewer(settings, network, instanceId);
-    var linkListener = new LinkListener();
-    active = new IngressLink(settings, network, linkListener);
-    standby = new IngressLink(settings, network, linkListener);
-    candidate = new IngressLink(settings, network, linkListener);
     dueNs = clock.nanoTime();
-    candidateEndNs = dueNs;
-    dialer =
-        new IngressDialer(
-            endpoints,
-            () -> {
-              var link = new IngressLink(settings, network, linkListener);
-              if (hasLoggedOn) {
-                link.shortenTimeouts(silenceTimeoutNs);
-              }
-              return link;
-            },
-            this::recordFailure);
-    // A first logon has no lease, and waits longer for the preferred worker.
-    Duration delay =
+    Duration firstDialDelay =
         Collections.min(
             List.of(
                 settings.logonTimeout().dividedBy(2),
                 Duration.ofNanos(IngressLink.COLD_TIMEOUT_NS)));
-    dialer.startDialing(active, false, dueNs + delay.toNanos());
+    long standbyDelayNs = random.nextLong(MIN_STANDBY_DELAY_NS, 3 * MIN_STANDBY_DELAY_NS);
+    var selectorSettings =
+        new SelectorSettings(
+            "", firstDialDelay.toNanos(), DIAL_INTERVAL_NS, standbyDelayNs, MAX_LAG_NS, 0);
+    selector =
+        new EndpointSelector(settings.ingresses(), selectorSettings, new SelectorActions(), dueNs);
   }
 
-  /** Returns the active link's connection, or null. */
+  /** Returns the session's connection, or null. */
   @Nullable Connection getConnection() {
-    return active.getConnection();
+    return hasSession && active != null && !active.getConnection().isClosed()
+        ? active.getConnection()
+        : null;
   }
 
   /** Returns the time at which {@link #doWork} next has work. */
@@ -164,8 +127,11 @@ final class IngressConnector {
     return dueNs;
   }
 
+  /** Returns the node of a responsive session, or else that of a pending logon or an attempt. */
   String getIngressName() {
-    return active.getEndpoint().node();
+    IngressLink target =
+        hasSession && !requireNonNull(active).isSilent() ? null : findSwitchTarget();
+    return (target == null ? currentEndpoint : target.getEndpoint()).node();
   }
 
   long getEpoch() {
@@ -182,230 +148,175 @@ final class IngressConnector {
   }
 
   String describeIngress() {
-    return describeIngress(active.getEndpoint());
+    return describeIngress(currentEndpoint);
+  }
+
+  /** Reports the first order that the client has not sent, and the first that has not arrived. */
+  void recordFrameProgress(long sentSequence, long receivedSequence, long nowNs) {
+    selector.onFrameProgress(sentSequence, receivedSequence, nowNs);
+  }
+
+  /** Connects and checks the timeouts, if due at {@code nowNs}. */
+  int doWork(long nowNs) {
+    if (nowNs - dueNs < 0 || isClosed) {
+      return 0;
+    }
+    dueNs = nowNs + (hasSession ? SILENCE_CHECK_INTERVAL_NS : CONNECT_CHECK_INTERVAL_NS);
+    for (int index = 0; index < links.size(); index++) {
+      links.get(index).checkTimeout(nowNs);
+    }
+    renewer.renewLease(hasLease && !hasSession, nowNs);
+    runSelector();
+    return 0;
+  }
+
+  void close() {
+    isClosed = true;
+    links.forEach(link -> link.getConnection().close("the client is closed"));
+    renewer.close();
   }
 
   private static String describeIngress(Endpoint endpoint) {
     return "ingress " + endpoint.node() + " at " + endpoint.host() + ":" + endpoint.port();
   }
 
-  /** Connects and checks the timeouts, if due at {@code nowNs}. */
-  int doWork(long nowNs) {
-    if (nowNs - dueNs < 0 || state == State.CLOSED) {
-      return 0;
+  /** An ingress that has ended a session gets the next logon, unless the selector moves away. */
+  private void runSelector() {
+    if (isClosed) {
+      return;
     }
-    // A worker that only hears the leader keeps sending statuses, but completes no logon.
-    if (isLogonAfterEviction
-        && nowNs - evictionTimeNs > active.getLogonReplyTimeoutNs()
-        && hasUsableStandby()) {
-      replaceActiveIngress("the evicted worker did not accept the logon");
-    }
-    dueNs = nowNs + (hasSession() ? SILENCE_CHECK_INTERVAL_NS : CONNECT_CHECK_INTERVAL_NS);
-    renewer.renewLease(hasLease && !hasSession(), endpoints, nowNs);
-    return (dialer.isDialing() ? dialer.doWork(active.isLogonSent(), nowNs) : active.doWork())
-        + (hasLoggedOn ? maintainStandby(nowNs) + maintainCandidate(nowNs) : 0);
-  }
-
-  void close() {
-    state = State.CLOSED;
-    dialer.stopDialing(active, standby);
-    active.close();
-    standby.close();
-    candidate.close();
-    renewer.close();
-  }
-
-  private boolean hasSession() {
-    return state == State.LOGGED_ON || state == State.MOVING;
-  }
-
-  private boolean hasUsableStandby() {
-    return standby.isLogonSent() || standby.isOnStandby();
-  }
-
-  private void replaceActiveIngress(String reason) {
-    isLogonAfterEviction = false;
-    state = State.CONNECTING;
-    recordFailure(active, reason);
-    if (hasUsableStandby()) {
-      dialer.stopDialing(active, standby);
-      swapLinks();
-      if (standby.getConnection() == null) {
-        postponeStandby();
-      } else {
-        sendStandby(standby);
-      }
-      if (active.isOnStandby()) {
-        sendLogon(active);
-      }
-    } else if (dialer.isDialing()) {
-      dialer.recordFailure(active);
-      IngressLink connected = dialer.findLink(link -> link.getConnection() != null);
-      if (connected != null) {
-        active = connected;
-        sendLogon(active);
-      }
-    } else {
-      dialer.startDialing(active, true, clock.nanoTime() + CONCURRENT_DIAL_DELAY_NS);
+    selector.doWork(clock.nanoTime());
+    if (active != null && !active.hasLogon() && !isSwitching()) {
+      sendLogon(active);
     }
   }
 
-  private void recordFailure(IngressLink link, String reason) {
-    lastFailure = describeIngress(link.getEndpoint()) + ": " + reason;
+  private boolean isSwitching() {
+    return findSwitchTarget() != null;
   }
 
-  /** Keeps a second connection of the dialer as the standby, which saves its handshake. */
-  private void finishDialing() {
-    if (!isStandbyStarted) {
-      postponeStandby();
-      IngressLink spare =
-          dialer.findLink(
-              link -> link.getConnection() != null && isStandbyCandidate(link.getEndpointIndex()));
-      if (spare != null) {
-        standby.close();
-        standby = spare;
-        isStandbyStarted = true;
-        sendStandby(spare);
+  private @Nullable IngressLink findSwitchTarget() {
+    for (int index = 0; index < links.size(); index++) {
+      if (links.get(index).hasLogon() && !links.get(index).equals(active)) {
+        return links.get(index);
       }
     }
-    dialer.stopDialing(active, standby);
-  }
-
-  private static void sendStandby(IngressLink link) {
-    link.sendStandby(link.getEndpointIndex() == PREFERRED_INDEX);
-  }
-
-  private void swapLinks() {
-    IngressLink previous = active;
-    active = standby;
-    standby = previous;
-    lastStandbyIndex = NO_INDEX;
-    active.shortenTimeouts(silenceTimeoutNs);
-  }
-
-  private int maintainStandby(long nowNs) {
-    if (standby.pollFailure() != null) {
-      postponeStandby();
-    }
-    if (!isStandbyStarted) {
-      if (nowNs - standbyStartNs < 0 || dialer.isDialing()) {
-        return 0;
-      }
-      lastStandbyIndex = findNextStandbyIndex();
-      if (lastStandbyIndex == NO_INDEX) {
-        postponeStandby();
-        return 0;
-      }
-      isStandbyStarted = true;
-      standby.setEndpointIndex(lastStandbyIndex);
-    } else if (standby.isOnStandby() && !isStandbyCandidate(standby.getEndpointIndex())) {
-      lastStandbyIndex = NO_INDEX;
-      standby.disconnect("the standby connection moves to another ingress");
-    }
-    return standby.doWork();
-  }
-
-  private void postponeStandby() {
-    isStandbyStarted = false;
-    long delayNs = random.nextLong(MIN_STANDBY_DELAY_NS, 3 * MIN_STANDBY_DELAY_NS);
-    standbyStartNs =
-        clock.nanoTime() + (state == State.MOVING ? SILENCE_CHECK_INTERVAL_NS : delayNs);
-  }
-
-  private int maintainCandidate(long nowNs) {
-    if (candidate.pollFailure() != null || !canReplaceStandby()) {
-      stopCandidate(nowNs);
-    } else if (!isCandidateStarted && nowNs - candidateEndNs > PREFERRED_RETRY_INTERVAL_NS) {
-      isCandidateStarted = true;
-      candidate.setEndpointIndex(PREFERRED_INDEX);
-    }
-    return isCandidateStarted ? candidate.doWork() : 0;
-  }
-
-  private boolean canReplaceStandby() {
-    return standby.isOnStandby()
-        && active.getEndpointIndex() != PREFERRED_INDEX
-        && standby.getEndpointIndex() != PREFERRED_INDEX;
-  }
-
-  private void stopCandidate(long nowNs) {
-    isCandidateStarted = false;
-    candidateEndNs = nowNs;
-    candidate.disconnect("the gateway has another standby connection");
-  }
-
-  private void adoptCandidate(long nowNs) {
-    if (canReplaceStandby()) {
-      IngressLink previous = standby;
-      standby = candidate;
-      candidate = previous;
-      lastStandbyIndex = PREFERRED_INDEX;
-    }
-    stopCandidate(nowNs);
-  }
-
-  private int findNextStandbyIndex() {
-    for (int distance = 1; distance <= endpoints.size(); distance++) {
-      int index = (lastStandbyIndex + distance) % endpoints.size();
-      if (isStandbyCandidate(index)) {
-        return index;
-      }
-    }
-    return NO_INDEX;
-  }
-
-  /**
-   * The candidates are the first listed worker of each other node, or else the preferred worker.
-   */
-  private boolean isStandbyCandidate(int index) {
-    String node = endpoints.get(index).node();
-    for (int earlierIndex = 0; earlierIndex < index; earlierIndex++) {
-      if (endpoints.get(earlierIndex).node().equals(node)) {
-        return false;
-      }
-    }
-    return hasOneNode ? index != active.getEndpointIndex() : !node.equals(getIngressName());
+    return null;
   }
 
   private void sendLogon(IngressLink link) {
+    logonTimeNs = clock.nanoTime();
     link.sendLogon(instanceId, ++logonAttempt, epoch, receipt);
   }
 
-  private void startMove() {
-    if (hasSession() && standby.isOnStandby()) {
-      sendLogon(standby);
+  private IngressLink getLink(Endpoint endpoint) {
+    return links.stream()
+        .filter(link -> link.getEndpoint().equals(endpoint))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void recordFailure(IngressLink link, String reason) {
+    if (!hasSession || link.equals(active)) {
+      lastFailure = describeIngress(link.getEndpoint()) + ": " + reason;
     }
   }
 
-  private void forwardStatus() {
-    StatusDecoder status = active.getStatus();
+  private void removeLink(IngressLink link, String reason) {
+    links.remove(link);
+    link.getConnection().close(reason);
+    recordFailure(link, reason);
+    if (link.equals(active)) {
+      active = null;
+      endSession(isSwitching() && !link.isSilent());
+    } else if (!hasSession && !isSwitching()) {
+      listener.onSessionLost(lastFailure);
+    }
+  }
+
+  private void endSession(boolean isMoving) {
+    hasSession = false;
+    dueNs = clock.nanoTime();
+    if (isMoving) {
+      listener.onSessionMoving();
+    } else {
+      listener.onSessionLost(lastFailure);
+    }
+  }
+
+  private void forwardStatus(IngressLink link) {
+    StatusDecoder status = link.getStatus();
     if (status != null) {
-      silenceTimeoutNs = MILLISECONDS.toNanos(status.silenceTimeoutMs());
-      listener.onStatus(status, active.getStatusReceiveTimeNs());
+      listener.onStatus(status, link.getStatusReceiveTimeNs());
+    }
+  }
+
+  private final class SelectorActions implements EndpointSelector.Actions {
+    @Override
+    public void openConnection(Endpoint endpoint) {
+      currentEndpoint = active == null ? endpoint : currentEndpoint;
+      links.add(
+          new IngressLink(
+              settings,
+              endpoint,
+              selector.isPreferred(endpoint),
+              replyTimeoutNs,
+              network,
+              linkListener));
+    }
+
+    @Override
+    public void closeConnection(Endpoint endpoint, String reason) {
+      removeLink(getLink(endpoint), reason);
+    }
+
+    @Override
+    public void startSession(Endpoint endpoint, String reason) {
+
+      sendLogon(getLink(endpoint));
+    }
+
+    @Override
+    public void stopSession(Endpoint endpoint) {
+
+      getLink(endpoint).sendStandby();
     }
   }
 
   private final class LinkListener implements IngressLink.Listener {
+    /**
+     * A session's ingress that ends its silence is ignored at the start of a switch. The leader may
+     * already have ended that session, and abandoning the handover would refuse its orders.
+     */
     @Override
-    public void onConnected(IngressLink link) {
-      if (link.equals(standby) || link.equals(candidate)) {
-        sendStandby(link);
-      } else if (!active.hasLogon()) {
-        active = link;
-        sendLogon(link);
+    public void onServerStatus(IngressLink link, long receiveTimeNs) {
+      ServerProgress progress = link.getProgress();
+      boolean isIgnored =
+          link.equals(active) && isSwitching() && receiveTimeNs - logonTimeNs < replyTimeoutNs;
+      if (progress != null && !isIgnored) {
+        selector.onStatus(link.getEndpoint(), progress, link.isDraining(), receiveTimeNs);
+        runSelector();
       }
     }
 
     @Override
+    public void onTimestamp(IngressLink link, long marketTimeNs, long receiveTimeNs) {
+      selector.onTimestamp(link.getEndpoint(), marketTimeNs, receiveTimeNs);
+    }
+
+    @Override
+    public void onEndpoints(List<Endpoint> endpoints, long receiveTimeNs) {
+      selector.onEndpoints(endpoints, receiveTimeNs);
+      renewer.setAdvertisedEndpoints(endpoints);
+    }
+
+    @Override
     public void onStandbyAccepted(IngressLink link, long marketTimeNs, long receiveTimeNs) {
-      if (link.equals(candidate) && isStandbyCandidate(PREFERRED_INDEX)) {
-        adoptCandidate(receiveTimeNs);
-      }
-      if (hasSession() && link.equals(standby)) {
+      // The echoes must come from one path, so the oldest standby connection supplies them.
+      IngressLink standby =
+          links.get(links.get(0).equals(active) ? Math.min(1, links.size() - 1) : 0);
+      if (hasSession && active != null && link.equals(standby)) {
         active.sendStandbyEcho(marketTimeNs, receiveTimeNs);
-      }
-      if (state == State.MOVING) {
-        startMove();
       }
     }
 
@@ -416,57 +327,49 @@ final class IngressConnector {
       }
     }
 
+    /** On the session's connection, the status before this message has reported the drain. */
     @Override
     public void onMove(IngressLink link) {
-      if (link.equals(candidate)) {
-        if (!hasSession() || !canReplaceStandby()) {
-          return;
-        }
-        adoptCandidate(clock.nanoTime());
+      if (!link.hasLogon()) {
+        selector.onReturnRequested(link.getEndpoint());
+        runSelector();
       }
-      // A Move message can cross the logon with which this link became active.
-      if (link.equals(active) && hasSession()) {
-        state = State.MOVING;
-        standbyStartNs = clock.nanoTime();
-      }
-      startMove();
     }
 
     @Override
     public void onStatus(IngressLink link) {
-      if (link.equals(active)) {
-        forwardStatus();
+      if (hasSession && link.equals(active)) {
+        forwardStatus(link);
       }
     }
 
     @Override
     public void onLogonAccepted(
         IngressLink link, LogonAcceptedDecoder message, long receiveTimeNs) {
-      if (hasLoggedOn && message.epoch() != epoch) {
+      if (epoch != 0 && message.epoch() != epoch) {
         listener.onRejected(
             DisconnectCode.HISTORY_CHANGED,
             "the log has epoch %x, expected %x".formatted(message.epoch(), epoch));
         return;
       }
+      Connection previous = getConnection();
+      if (previous != null && message.canSkip() != 0 && !requireNonNull(active).isSilent()) {
+        listener.onSessionEnding(previous);
+      } else if (hasSession) {
+        listener.onSessionMoving();
+      }
       epoch = message.epoch();
       hasLease = message.hasLease() != 0;
-      if (link.equals(standby)) {
-        Connection previous = active.getConnection();
-        if (hasSession() && previous != null && message.canSkip() != 0) {
-          listener.onSessionEnding(previous);
-        }
-        swapLinks();
-        sendStandby(standby);
-      }
-      if (dialer.isDialing()) {
-        finishDialing();
-      }
-      hasLoggedOn = true;
-      isLogonAfterEviction = false;
-      state = State.LOGGED_ON;
-      // The status may have arrived while this link was the standby.
-      forwardStatus();
-      active.shortenTimeouts(silenceTimeoutNs);
+      active = link;
+      currentEndpoint = link.getEndpoint();
+      hasSession = true;
+      StatusDecoder status = link.getStatus();
+      long silenceTimeoutNs = status == null ? 0 : MILLISECONDS.toNanos(status.silenceTimeoutMs());
+      replyTimeoutNs = Math.max(IngressLink.MIN_RECONNECT_TIMEOUT_NS, silenceTimeoutNs);
+      links.forEach(other -> other.setReplyTimeoutNs(replyTimeoutNs));
+      selector.onSessionStarted(link.getEndpoint(), receiveTimeNs);
+      runSelector();
+      forwardStatus(link);
       listener.onLogonAccepted(message, receiveTimeNs);
     }
 
@@ -489,71 +392,40 @@ final class IngressConnector {
       listener.onStoredOutcomes(connection, firstSequence, buffer, offset, limit);
     }
 
+    /** A rejection of a standby is final only without a session, whose ingress would follow. */
     @Override
     public void onDisconnect(IngressLink link, DisconnectCode code, String reason) {
-      if (!code.isRetryable() && link.isLogonSent()) {
+      if (!code.isRetryable() && (link.hasLogon() || !hasSession)) {
         listener.onRejected(code, reason);
-        return;
+      } else {
+        link.getConnection().close(reason);
       }
-      link.disconnect(reason);
     }
 
     @Override
     public void onSessionClosed(IngressLink link, DisconnectCode code, String reason) {
-      if (!link.equals(active)) {
-        // The move was rejected, and only another request repeats it.
-        state = hasSession() ? State.LOGGED_ON : state;
-        sendStandby(link);
-      } else if (code == DisconnectCode.EVICTED && !standby.isLogonSent()) {
-        // The worker runs again, and moving would overload the others.
-        state = State.CONNECTING;
-        isLogonAfterEviction = true;
-        evictionTimeNs = clock.nanoTime();
+      if (hasSession && link.equals(active)) {
         recordFailure(link, reason);
+        endSession(isSwitching());
+        runSelector();
+      } else if (code == DisconnectCode.EVICTED) {
         sendLogon(link);
-        listener.onSessionLost(lastFailure);
       } else {
-        onSilence(link, reason);
+        link.getConnection().close(reason);
       }
     }
 
     @Override
-    public void onSilence(IngressLink link, String reason) {
-      if (link.equals(active) && hasUsableStandby()) {
-        leaveActiveIngress(reason);
-      } else {
-        link.disconnect(reason);
-      }
+    public void onSilence(IngressLink link) {
+      selector.onSilence(link.getEndpoint());
     }
 
     @Override
     public void onClosed(IngressLink link, String reason) {
-      if (state == State.CLOSED) {
-        return;
-      }
-      if (link.equals(candidate)) {
-        stopCandidate(clock.nanoTime());
-        return;
-      }
-      if (link.equals(standby)) {
-        postponeStandby();
-        return;
-      }
-      if (!link.equals(active)) {
-        dialer.recordFailure(link);
-        return;
-      }
-      leaveActiveIngress(reason);
-    }
-
-    private void leaveActiveIngress(String reason) {
-      dueNs = clock.nanoTime();
-      boolean isMoving = hasSession() && standby.isLogonSent();
-      replaceActiveIngress(reason);
-      if (isMoving) {
-        listener.onSessionMoving();
-      } else {
-        listener.onSessionLost(lastFailure);
+      if (!isClosed && links.contains(link)) {
+        selector.onClosed(link.getEndpoint(), false, clock.nanoTime());
+        removeLink(link, reason);
+        runSelector();
       }
     }
   }

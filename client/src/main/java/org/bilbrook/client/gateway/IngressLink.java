@@ -1,14 +1,18 @@
 package org.bilbrook.client.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.bilbrook.protocol.GatewayMessages.checkBlock;
 import static org.bilbrook.protocol.GatewayMessages.getBodyOffset;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.Endpoint;
+import org.bilbrook.client.selection.ServerProgress;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
@@ -20,6 +24,7 @@ import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.MoveDecoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesDecoder;
 import org.bilbrook.protocol.sbe.gateway.ReceiptDecoder;
+import org.bilbrook.protocol.sbe.gateway.ServerStatusDecoder;
 import org.bilbrook.protocol.sbe.gateway.SessionClosedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEchoEncoder;
@@ -30,25 +35,28 @@ import org.bilbrook.protocol.sbe.gateway.UseStreamDecoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
-import org.bilbrook.transport.ReconnectingLink;
+import org.bilbrook.transport.TimeoutClock;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's connection to one ingress worker at a time: its requests, timeouts and decoding. */
+/** A gateway's connection to one ingress worker: its requests, timeouts and decoding. */
 final class IngressLink implements ConnectionHandler {
-  private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(5);
-  private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
-
   /** For a handshake or a first reply between processes that may just have started. */
   static final long COLD_TIMEOUT_NS = MILLISECONDS.toNanos(5000);
 
-  /** Half of a session's lease, so that the other half remains for the next attempt. */
-  private static final long MIN_RECONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+  /** For a TCP connect, a logon's first reply and a standby's silence, after the first session. */
+  static final long MIN_RECONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
   private static final int SCHEMA_VERSION = MessageHeaderEncoder.SCHEMA_VERSION;
 
   /** Receives the events of a link. */
   interface Listener {
-    void onConnected(IngressLink link);
+    /** The report is in {@link IngressLink#getProgress}. */
+    void onServerStatus(IngressLink link, long receiveTimeNs);
+
+    /** Passes the latest timestamp before each ServerStatus. */
+    void onTimestamp(IngressLink link, long marketTimeNs, long receiveTimeNs);
+
+    void onEndpoints(List<Endpoint> endpoints, long receiveTimeNs);
 
     void onStandbyAccepted(IngressLink link, long marketTimeNs, long receiveTimeNs);
 
@@ -73,16 +81,20 @@ final class IngressLink implements ConnectionHandler {
     /** The session or logon has ended, and the connection stays open. */
     void onSessionClosed(IngressLink link, DisconnectCode code, String reason);
 
-    /** The ingress is silent, and the connection is still open. */
-    void onSilence(IngressLink link, String reason);
+    void onSilence(IngressLink link);
 
-    /** An established connection has closed. */
+    /** The connection or the attempt has ended. */
     void onClosed(IngressLink link, String reason);
   }
 
   private final GatewaySettings settings;
   private final Listener listener;
-  private final ReconnectingLink link;
+  private final Endpoint endpoint;
+  private final boolean isPreferred;
+  private final Connection connection;
+  private final NanoClock clock;
+  private final TimeoutClock silence;
+  private final ServerStatusDecoder serverStatus = new ServerStatusDecoder();
   private final UnsafeBuffer statusBuffer = new UnsafeBuffer(new byte[StatusDecoder.BLOCK_LENGTH]);
   private final StatusDecoder status =
       new StatusDecoder().wrap(statusBuffer, 0, StatusDecoder.BLOCK_LENGTH, SCHEMA_VERSION);
@@ -91,63 +103,62 @@ final class IngressLink implements ConnectionHandler {
       new StandbyEchoEncoder()
           .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
   private long statusReceiveTimeNs;
-  private long logonReplyTimeoutNs = COLD_TIMEOUT_NS;
-  private int endpointIndex;
-  private int handledFailureCount;
+  private long replyTimeoutNs;
+  private long silenceTimeoutNs;
+  private @Nullable ServerProgress progress;
+  private boolean isDraining;
+  private boolean isConnected;
+  private boolean isSilent;
   private boolean hasStatus;
-  private boolean isStandbyAccepted;
   private boolean isLogonSent;
 
   /** Whether the messages of an abandoned session may still precede StandbyAccepted. */
   private boolean isLeavingSession;
 
-  /** Starts at the first endpoint, and connects only in {@link #doWork}. */
-  IngressLink(GatewaySettings settings, Network network, Listener listener) {
+  /** Starts to connect. {@code replyTimeoutNs} is as for {@link #setReplyTimeoutNs}. */
+  IngressLink(
+      GatewaySettings settings,
+      Endpoint endpoint,
+      boolean isPreferred,
+      long replyTimeoutNs,
+      Network network,
+      Listener listener) {
     this.settings = settings;
+    this.endpoint = endpoint;
     this.listener = listener;
-    Endpoint endpoint = settings.ingresses().get(0);
-    link =
-        new ReconnectingLink(
-            network, getAddress(endpoint), settings.security().apply(endpoint), this);
-    link.setRetryDelayNs(MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
-    link.setConnectTimeoutNs(COLD_TIMEOUT_NS);
-    link.setIdleHandler(reason -> listener.onSilence(this, reason));
-  }
-
-  long getLogonReplyTimeoutNs() {
-    return logonReplyTimeoutNs;
-  }
-
-  int getEndpointIndex() {
-    return endpointIndex;
+    this.replyTimeoutNs = replyTimeoutNs;
+    silenceTimeoutNs = replyTimeoutNs;
+    clock = network.getClock();
+    silence = new TimeoutClock(clock.nanoTime());
+    var address = InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
+    connection = network.connect(address, settings.security().apply(endpoint), this);
+    this.isPreferred = isPreferred;
   }
 
   Endpoint getEndpoint() {
-    return settings.ingresses().get(endpointIndex);
+    return endpoint;
   }
 
-  /** Selects the target of the next attempt. */
-  void setEndpointIndex(int index) {
-    endpointIndex = index;
-    link.setEndpoint(getAddress(getEndpoint()), settings.security().apply(getEndpoint()));
+  Connection getConnection() {
+    return connection;
   }
 
-  @Nullable Connection getConnection() {
-    return link.getConnection();
+  /** Returns the ingress's last report, or null before it has authenticated the connection. */
+  @Nullable ServerProgress getProgress() {
+    return progress;
   }
 
-  /** Returns whether the ingress has accepted the connection as a standby, and has no logon yet. */
-  boolean isOnStandby() {
-    return isStandbyAccepted && !isLogonSent && link.isConnected();
+  boolean isDraining() {
+    return isDraining;
   }
 
-  /** Unlike {@link #isLogonSent}, this stays true until {@link Listener#onClosed}. */
+  boolean isSilent() {
+    return isSilent;
+  }
+
+  /** Returns whether the connection has a session or a pending logon. */
   boolean hasLogon() {
     return isLogonSent;
-  }
-
-  boolean isLogonSent() {
-    return isLogonSent && link.isConnected();
   }
 
   /** Returns the last status on this connection, or null. */
@@ -159,27 +170,22 @@ final class IngressLink implements ConnectionHandler {
     return statusReceiveTimeNs;
   }
 
-  /** Returns the cause if an attempt to connect has failed since the last call, or null. */
-  @Nullable String pollFailure() {
-    if (link.getFailureCount() == handledFailureCount) {
-      return null;
+  /** Sets the timeout for a TCP connect, and for silence outside a session. */
+  void setReplyTimeoutNs(long timeoutNs) {
+    replyTimeoutNs = timeoutNs;
+  }
+
+  /** Reports silence once. A handshake has no timeout here, since it may wait at a busy ingress. */
+  void checkTimeout(long nowNs) {
+    if (isSilent || connection.isHandshaking() || !silence.checkExpiry(nowNs, silenceTimeoutNs)) {
+      return;
     }
-    handledFailureCount = link.getFailureCount();
-    return link.getLastCloseReason();
-  }
-
-  int doWork() {
-    return link.doWork();
-  }
-
-  /**
-   * Shortens the timeouts and the backoff, once the client has had a session. With cancel on
-   * disconnect, the client must log on again within 1 s of the end of an outage.
-   */
-  void shortenTimeouts(long silenceTimeoutNs) {
-    logonReplyTimeoutNs = Math.max(MIN_RECONNECT_TIMEOUT_NS, silenceTimeoutNs);
-    link.setTcpConnectTimeoutNs(logonReplyTimeoutNs);
-    link.disableHandshakeBackoff();
+    isSilent = true;
+    if (isConnected) {
+      listener.onSilence(this);
+    } else {
+      connection.close("no connection for " + NANOSECONDS.toMillis(silenceTimeoutNs) + " ms");
+    }
   }
 
   void sendLogon(long instanceId, long attempt, long epoch, String receipt) {
@@ -199,17 +205,15 @@ final class IngressLink implements ConnectionHandler {
             .token(settings.token())
             .receipt(receipt);
     isLogonSent = true;
-    link.setIdleTimeoutNs(logonReplyTimeoutNs);
-    link.restartIdleTimer();
-    link.send(buffer, 0, logon.limit());
+    awaitReply();
+    connection.send(buffer, 0, logon.limit());
   }
 
   /** Also ends the session or logon of this connection. */
-  void sendStandby(boolean isPreferred) {
+  void sendStandby() {
     isLeavingSession = isLogonSent;
     resetSession();
-    link.setIdleTimeoutNs(COLD_TIMEOUT_NS);
-    link.restartIdleTimer();
+    awaitReply();
     var buffer = new ExpandableArrayBuffer();
     StandbyEncoder standby =
         new StandbyEncoder()
@@ -220,35 +224,35 @@ final class IngressLink implements ConnectionHandler {
             .maxVersion(SCHEMA_VERSION)
             .firm(settings.firm())
             .token(settings.token());
-    link.send(buffer, 0, standby.limit());
+    connection.send(buffer, 0, standby.limit());
   }
 
   /** Reports a timestamp of the standby link, with which the ingress tells a route from a clock. */
   void sendStandbyEcho(long marketTimeNs, long receiveTimeNs) {
     standbyEcho.marketTimeNs(marketTimeNs).receiveTimeNs(receiveTimeNs);
-    link.send(standbyEcho.buffer(), 0, standbyEcho.limit());
-  }
-
-  /** Closes the current connection or attempt. */
-  void disconnect(String reason) {
-    link.reconnect(reason);
-  }
-
-  void close() {
-    link.close();
+    connection.send(standbyEcho.buffer(), 0, standbyEcho.limit());
   }
 
   @Override
   public void onConnected(Connection connection) {
-    handledFailureCount = 0;
-    link.setIdleTimeoutNs(COLD_TIMEOUT_NS);
-    listener.onConnected(this);
+    isConnected = true;
+    sendStandby();
+  }
+
+  @Override
+  public void onPartialMessage(Connection connection, int receivedLength, long receiveTimeNs) {
+    silence.restartAt(receiveTimeNs);
   }
 
   @Override
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     int templateId = GatewayMessages.readTemplateId(buffer, offset, length);
+    silence.restartAt(receiveTimeNs);
+    if (isSilent) {
+      isSilent = false;
+      listener.onServerStatus(this, receiveTimeNs);
+    }
     if (isLeavingSession && templateId != StandbyAcceptedDecoder.TEMPLATE_ID) {
       return;
     }
@@ -282,10 +286,10 @@ final class IngressLink implements ConnectionHandler {
             receiveTimeNs);
       }
       case StandbyAcceptedDecoder.TEMPLATE_ID -> {
-        isStandbyAccepted = true;
         int blockLength = StandbyAcceptedDecoder.BLOCK_LENGTH;
         int blockOffset = checkBlock(buffer, offset, length, blockLength);
         standbyAccepted.wrap(buffer, blockOffset, blockLength, SCHEMA_VERSION);
+        listener.onTimestamp(this, standbyAccepted.marketTimeNs(), receiveTimeNs);
         listener.onStandbyAccepted(this, standbyAccepted.marketTimeNs(), receiveTimeNs);
       }
       case UseStreamDecoder.TEMPLATE_ID -> listener.onStreamRequested(this, receiveTimeNs);
@@ -293,7 +297,16 @@ final class IngressLink implements ConnectionHandler {
           listener.onReceipt(
               GatewayMessages.readText(
                   buffer, GatewayMessages.getBodyOffset(buffer, offset), offset + length));
-      case EndpointsDecoder.TEMPLATE_ID -> {}
+      case ServerStatusDecoder.TEMPLATE_ID ->
+          readServerStatus(
+              buffer,
+              checkBlock(buffer, offset, length, ServerStatusDecoder.BLOCK_LENGTH),
+              receiveTimeNs);
+      case EndpointsDecoder.TEMPLATE_ID ->
+          listener.onEndpoints(
+              Endpoint.parseLines(
+                  GatewayMessages.readText(buffer, getBodyOffset(buffer, offset), offset + length)),
+              receiveTimeNs);
       case MoveDecoder.TEMPLATE_ID -> listener.onMove(this);
       case DisconnectDecoder.TEMPLATE_ID, SessionClosedDecoder.TEMPLATE_ID ->
           readDisconnect(
@@ -308,15 +321,32 @@ final class IngressLink implements ConnectionHandler {
 
   @Override
   public void onClosed(Connection connection, String reason) {
-    isLeavingSession = false;
     resetSession();
     listener.onClosed(this, reason);
   }
 
   private void resetSession() {
     hasStatus = false;
-    isStandbyAccepted = false;
+
     isLogonSent = false;
+  }
+
+  private void awaitReply() {
+    silenceTimeoutNs = replyTimeoutNs;
+    silence.restartAt(clock.nanoTime());
+  }
+
+  private void readServerStatus(DirectBuffer buffer, int blockOffset, long receiveTimeNs) {
+    var report =
+        serverStatus
+            .wrap(buffer, blockOffset, ServerStatusDecoder.BLOCK_LENGTH, SCHEMA_VERSION)
+            .progress();
+    progress = new ServerProgress(report.epoch(), report.term(), report.positionNs());
+    isDraining = report.isDraining() != 0;
+    if (hasStatus) {
+      listener.onTimestamp(this, status.marketTimeNs(), statusReceiveTimeNs);
+    }
+    listener.onServerStatus(this, receiveTimeNs);
   }
 
   private void readStatus(DirectBuffer buffer, int blockOffset, long receiveTimeNs) {
@@ -326,7 +356,7 @@ final class IngressLink implements ConnectionHandler {
     }
     hasStatus = true;
     statusReceiveTimeNs = receiveTimeNs;
-    link.setIdleTimeoutNs(MILLISECONDS.toNanos(status.silenceTimeoutMs()));
+    silenceTimeoutNs = MILLISECONDS.toNanos(status.silenceTimeoutMs());
     listener.onStatus(this);
   }
 
@@ -348,9 +378,5 @@ final class IngressLink implements ConnectionHandler {
 
   private static short encodeFlag(boolean value) {
     return (short) (value ? 1 : 0);
-  }
-
-  private static InetSocketAddress getAddress(Endpoint endpoint) {
-    return InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.Endpoint;
@@ -32,6 +33,7 @@ final class LeaseRenewer implements ConnectionHandler {
   private final GatewaySettings settings;
   private final Network network;
   private final long instanceId;
+  private List<Endpoint> endpoints;
   private long roundNumber;
   private long dueNs;
 
@@ -39,10 +41,16 @@ final class LeaseRenewer implements ConnectionHandler {
     this.settings = settings;
     this.network = network;
     this.instanceId = instanceId;
+    endpoints = settings.ingresses();
+  }
+
+  void setAdvertisedEndpoints(List<Endpoint> advertised) {
+    endpoints =
+        Stream.concat(settings.ingresses().stream(), advertised.stream()).distinct().toList();
   }
 
   /** Sends a renewal to one worker of each node in each interval for which {@code isNeeded}. */
-  void renewLease(boolean isNeeded, List<Endpoint> endpoints, long nowNs) {
+  void renewLease(boolean isNeeded, long nowNs) {
     while (!attempts.isEmpty() && nowNs - attempts.element().startNs() > CONNECT_TIMEOUT_NS) {
       attempts.remove().connection().close("the lease renewal is obsolete");
     }
@@ -53,10 +61,10 @@ final class LeaseRenewer implements ConnectionHandler {
       byte[] message =
           new LeaseRenewal(settings.gatewayId(), instanceId, ++roundNumber)
               .encode(LeaseRenewal.hashToken(settings.token()));
-      var nodes = new HashSet<String>();
+      var nodes = new HashSet<List<String>>();
       for (int index = 0; index < endpoints.size(); index++) {
         Endpoint endpoint = endpoints.get((int) ((roundNumber + index) % endpoints.size()));
-        if (nodes.add(endpoint.node())) {
+        if (nodes.add(List.of(endpoint.node(), endpoint.host()))) {
           var address = InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
           Connection connection = network.connect(address, Security.PLAIN, this);
           connection.send(new UnsafeBuffer(message), 0, message.length);

@@ -12,7 +12,6 @@ import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.selection.EndpointSelector;
 import org.bilbrook.client.selection.SelectorSettings;
 import org.bilbrook.client.selection.ServerProgress;
-import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.ServerProgressDecoder;
 import org.bilbrook.protocol.sbe.feed.ServerStatusDecoder;
 import org.bilbrook.transport.Network;
@@ -197,9 +196,7 @@ final class RelayConnector
 
   @Override
   public void onEndpoints(String lines, long receiveTimeNs) {
-    selector.onEndpoints(
-        FeedCodec.readField(() -> lines.lines().map(RelayConnector::parseEndpoint).toList()),
-        receiveTimeNs);
+    selector.onEndpoints(Endpoint.parseLines(lines), receiveTimeNs);
     advanceDeadline(receiveTimeNs);
   }
 
@@ -352,10 +349,5 @@ final class RelayConnector
     return new FeedException(
         FeedException.Reason.TIMEOUT,
         problem + " within " + connectTimeoutNs / 1_000_000 + " ms; last error: " + lastError);
-  }
-
-  private static Endpoint parseEndpoint(String line) {
-    String[] fields = line.split(" ", -1);
-    return new Endpoint(fields[0], fields[1], fields[2], Integer.parseInt(fields[3]));
   }
 }

@@ -75,6 +75,7 @@ public final class EndpointSelector {
 
   private long receivedFrameSequence;
   private long frameProgressTimeNs;
+  private long frameReportTimeNs;
   private boolean hasOutstandingFrames;
 
   /** {@code endpoints} are those of the credentials, whose first is the preferred one. */
@@ -150,9 +151,13 @@ public final class EndpointSelector {
         active.host.impairedEndNs = nowNs;
       }
       frameProgressTimeNs = nowNs;
+    } else if (nowNs - frameReportTimeNs > settings.maxLagNs()) {
+      // After a pause of either side, the server may not have read its socket yet.
+      frameProgressTimeNs = nowNs;
     } else if (nowNs - frameProgressTimeNs > settings.maxLagNs()) {
       onImpaired(active.endpoint, nowNs);
     }
+    frameReportTimeNs = nowNs;
     receivedFrameSequence = receivedSequence;
     hasOutstandingFrames = receivedSequence < sentSequence;
   }
@@ -355,7 +360,10 @@ public final class EndpointSelector {
     if (!isSearching && hosts.getPreferred().isInUse) {
       return TIMEOUT_NS;
     }
-    boolean isUrgent = active == null || (isSearching && !active.isHealthyAndAdvancing(nowNs));
+    boolean isUrgent =
+        active == null
+            || (isSearching && !active.isHealthyAndAdvancing(nowNs))
+            || (links.size() == 1 && active.isStalled());
     long intervalNs = isUrgent ? settings.dialIntervalNs() : settings.standbyDelayNs();
     long pauseNs = intervalNs;
     if (active != null) {

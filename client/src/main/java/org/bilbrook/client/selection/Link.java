@@ -40,6 +40,7 @@ final class Link {
   private long transitCount;
   private long lastSendTimeNs;
   private long lastArrivalTimeNs;
+  private @Nullable ServerProgress previousBest;
   private long targetTimeNs;
   private long advanceTimeNs;
   private boolean isTargetOverdue;
@@ -64,6 +65,11 @@ final class Link {
       return Health.IMPAIRED;
     }
     return isDraining ? Health.DRAINING : Health.HEALTHY;
+  }
+
+  /** Returns whether the last report repeated the one before it. */
+  boolean isStalled() {
+    return statusTimeNs != advanceTimeNs;
   }
 
   /** A server that does not advance may be cut off, but that is no evidence that another is not. */
@@ -116,7 +122,13 @@ final class Link {
     progress = reported;
     statusTimeNs = nowNs;
     isSilent = false;
-    boolean isBest = !reported.isBefore(best);
+    // In an outage all servers stop, at slightly different positions.
+    boolean isOutage =
+        best.equals(previousBest)
+            && reported.term() == best.term()
+            && best.positionNs() - reported.positionNs() <= maxLagNs / 2;
+    previousBest = best;
+    boolean isBest = isOutage || !reported.isBefore(best);
     if (isBest || target == null || !reported.isBefore(target)) {
       isBehind = isTargetOverdue && !isBest;
       isTargetOverdue = false;

@@ -20,6 +20,7 @@ import org.bilbrook.protocol.sbe.gateway.LogonAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.LogonDecoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
+import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Security;
@@ -147,6 +148,9 @@ class EmbeddedGatewayClientTest implements GatewayListener, ConnectionHandler {
               .firstUnconfirmedGatewaySequence(loggedNextSequence)
               .epoch(epoch);
       connection.send(message, 0, reply.limit());
+    } else if (GatewayMessages.readTemplateId(buffer, offset, length)
+        == StandbyDecoder.TEMPLATE_ID) {
+      new ScriptedIngress().onMessage(connection, buffer, offset, length, receiveTimeNs);
     }
   }
 

@@ -12,6 +12,7 @@ import org.bilbrook.protocol.sbe.gateway.LogonDecoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
+import org.bilbrook.protocol.sbe.gateway.ServerStatusEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
 import org.bilbrook.protocol.sbe.gateway.StatusEncoder;
@@ -22,7 +23,7 @@ import org.bilbrook.transport.ConnectionHandler;
 final class ScriptedIngress implements ConnectionHandler {
   boolean isRefusingOrders;
 
-  /** If positive, a status with this limit follows each logon. */
+  /** If positive, the status after each logon has this limit. */
   long sequenceLimit;
 
   /** The refusals wait until there are this many, and are then sent in one message. */
@@ -49,19 +50,23 @@ final class ScriptedIngress implements ConnectionHandler {
               .epoch(1)
               .datagramToken(0);
       connection.send(message, 0, reply.limit());
-      if (sequenceLimit > 0) {
-        StatusEncoder status =
-            new StatusEncoder()
-                .wrapAndApplyHeader(new UnsafeBuffer(new byte[128]), 0, new MessageHeaderEncoder())
-                .frameIntervalNs(1_000_000)
-                .silenceTimeoutMs(Integer.MAX_VALUE)
-                .gatewaySequenceLimit(sequenceLimit);
-        connection.send(status.buffer(), 0, status.limit());
-      }
+      StatusEncoder status =
+          new StatusEncoder()
+              .wrapAndApplyHeader(new UnsafeBuffer(new byte[128]), 0, new MessageHeaderEncoder())
+              .frameIntervalNs(1_000_000)
+              .lingerNs(sequenceLimit > 0 ? 0 : 1_000_000)
+              .silenceTimeoutMs(Integer.MAX_VALUE)
+              .nextGatewaySequence(1)
+              .gatewaySequenceLimit(sequenceLimit > 0 ? sequenceLimit : Long.MAX_VALUE);
+      connection.send(status.buffer(), 0, status.limit());
     } else if (templateId == StandbyDecoder.TEMPLATE_ID) {
       StandbyAcceptedEncoder reply =
           new StandbyAcceptedEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
       connection.send(message, 0, reply.limit());
+      var status =
+          new ServerStatusEncoder()
+              .wrapAndApplyHeader(new UnsafeBuffer(new byte[64]), 0, new MessageHeaderEncoder());
+      connection.send(status.buffer(), 0, status.limit());
     } else if (templateId == FrameDecoder.TEMPLATE_ID) {
       FrameDecoder frame =
           new FrameDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());

@@ -3,6 +3,7 @@ package org.bilbrook.server.ingress;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -32,6 +33,10 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
   private final SequencedMap<Connection, Long> anonymousSinceNs = new LinkedHashMap<>();
+
+  /** The start of the TLS handshake of each open connection. */
+  private final Map<Connection, Long> openTimesNs = new HashMap<>();
+
   private final Int2ObjectHashMap<GatewayLimits> limitsByGatewayId = new Int2ObjectHashMap<>();
 
   private final ConnectionBudget budget = new ConnectionBudget();
@@ -130,6 +135,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     }
 
     anonymousSinceNs.put(connection, clock.nanoTime());
+    openTimesNs.put(connection, clock.nanoTime() - connection.getHandshakeDurationNs());
     return this;
   }
 
@@ -157,6 +163,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   @Override
   public void onClosed(Connection connection, String reason) {
     standbys.remove(connection);
+    openTimesNs.remove(connection);
     if (anonymousSinceNs.remove(connection) != null) {
       monitor.recordClosed(connection.getRemoteAddress(), reason, clock.nanoTime());
     }
@@ -174,10 +181,8 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   }
 
   private void acceptLogon(Connection connection, Logon logon, long nowNs) {
-    // The last message of the TLS handshake can be delayed together with the logon.
-    Long acceptTimeNs = anonymousSinceNs.get(connection);
-    long connectTimeNs =
-        acceptTimeNs == null ? nowNs : acceptTimeNs - connection.getHandshakeDurationNs();
+    // A delayed first logon must not fence a later client, so it has its connection's time.
+    long connectTimeNs = logon.isReconnect() ? nowNs : openTimesNs.getOrDefault(connection, nowNs);
     Firm firm = authorizeGateway(connection, logon, nowNs);
     if (firm != null && !receipts.checkReceipt(logon)) {
       String reason = "the receipt of " + logon + " proves a commit that the log lacks";
@@ -237,7 +242,10 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       rejectCredentials(connection, DisconnectCode.NOT_AUTHORIZED, reason);
       return null;
     }
-    if (!getLimits(identity, nowNs).logons.tryTakeToken(nowNs)) {
+    // A Standby message has paid for the logon that follows it.
+    boolean isPaid =
+        identity instanceof Logon && standbys.contains(connection, identity.gatewayId());
+    if (!isPaid && !getLimits(identity, nowNs).logons.tryTakeToken(nowNs)) {
       String reason =
           identity + " exceeds " + GatewayLimits.MAX_LOGONS_PER_SECOND + " logons a second";
       rejectConnection(connection, DisconnectCode.THROTTLED, reason);
@@ -343,6 +351,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
 
     @Override
     public void onClosed(Connection connection, String reason) {
+      openTimesNs.remove(connection);
       if (sessions.removeSession(session)) {
         monitor.recordClosed(session, reason, clock.nanoTime());
       }

@@ -28,7 +28,7 @@ final class GatewaySession {
   /** The firm's setting at the logon, which holds for the whole session. */
   final boolean cancelsOnDisconnect;
 
-  /** When the connection was accepted; for a standby connection, when its logon arrived. */
+  /** When the logon arrived; for a client's first, when its connection was accepted. */
   long connectTimeNs;
 
   Firm firm;
@@ -86,6 +86,7 @@ final class GatewaySession {
   final ExpandableArrayBuffer unsentOutcomes = new ExpandableArrayBuffer();
   int unsentOutcomesLength;
   long lastReplyTimeNs;
+  long serverStatusTimeNs;
   @Nullable DirectBuffer lastReceipt;
 
   /** The first order whose outcome has not been forwarded. */

@@ -132,6 +132,14 @@ final class IngressMonitor {
     }
   }
 
+  void recordCutOff(int gatewayCount, long firmCount, long latenessNs) {
+    LOG.warn(
+        "Holding the slots until the gateways can have moved: all {} of {} firms are {} us late",
+        gatewayCount,
+        firmCount,
+        latenessNs / 1000);
+  }
+
   /** Records a Move message. The next {@link #createStatus} logs one line for each cause. */
   void recordMove(String cause) {
     moveCount++;

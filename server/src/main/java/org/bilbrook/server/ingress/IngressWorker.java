@@ -106,10 +106,11 @@ public final class IngressWorker implements Agent {
     shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
     controller = new FrameIntervalController(config.settings(), nowNs);
     pacer = new FramePacer(config.settings(), nowNs);
+    var progress = new LeaderProgress();
     replies =
         new ReplyWriter(
-            marketClock, pacer, confirmationLimits, config.settings(), config.receipts());
-    leader = new LeaderLink(config, network, new LeaderListener());
+            marketClock, progress, pacer, confirmationLimits, config.settings(), config.receipts());
+    leader = new LeaderLink(config, network, progress, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, marketClock, maxWindowNs);
     clocks = new WorkerClocks(config.sourceId(), config.clockSettings());
     network.enableArrivalTimes();
@@ -273,7 +274,7 @@ public final class IngressWorker implements Agent {
       confirmationLimits.applyRegistry(registry);
     }
     acceptor.sendEndpointChanges(nowNs);
-    String unavailableReason = findUnavailableReason(nowNs);
+    String unavailableReason = findUnavailableReason();
     if (unavailableReason != null) {
       sessions.disconnectAll(DisconnectCode.UNAVAILABLE, unavailableReason, nowNs);
     } else if (isDrainRequested) {
@@ -286,6 +287,7 @@ public final class IngressWorker implements Agent {
     acceptor.setHasLeader(leader.getConnection() != null);
     acceptor.setUnavailableReason(unavailableReason);
     leader.setAcceptsLogons(unavailableReason == null);
+    leader.setCutOff(closer.isCutOff());
     maintainStandbys(unavailableReason, nowNs);
     acceptor.closeExpiredConnections(drainTimeNs);
     sessions.closeExpiredSessions(drainTimeNs, MAINTENANCE_INTERVAL_NS);
@@ -372,14 +374,11 @@ public final class IngressWorker implements Agent {
     }
   }
 
-  private @Nullable String findUnavailableReason(long nowNs) {
+  private @Nullable String findUnavailableReason() {
     if (!marketClock.isSynchronized()) {
       return "the ingress has no market time";
     }
-    if (!registry.isLoaded()) {
-      return "the ingress has not loaded the firm registry yet";
-    }
-    return leader.isCutOff(nowNs) ? "the ingress cannot reach a leader" : null;
+    return registry.isLoaded() ? null : "the ingress has not loaded the firm registry yet";
   }
 
   private final class LeaderListener implements LeaderLink.Listener {

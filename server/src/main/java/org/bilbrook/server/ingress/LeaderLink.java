@@ -56,12 +56,6 @@ final class LeaderLink {
   private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
   private static final long CONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(3000);
 
-  /** After this long without a leader, another ingress may be better connected. */
-  private static final long LEADER_TIMEOUT_NS = MILLISECONDS.toNanos(10_000);
-
-  /** If the market trades for this long while no leader accepts this worker, the fault is here. */
-  private static final long MAX_UNACCEPTED_TRADING_NS = MILLISECONDS.toNanos(500);
-
   /** Confirmations are periodic, so they are dropped rather than queued behind this much. */
   private static final int MAX_CONFIRMATION_QUEUED_BYTES = 1024 * 1024;
 
@@ -109,7 +103,7 @@ final class LeaderLink {
   private final List<Replica> replicas = new ArrayList<>();
   private final RandomGenerator random;
   private final long silenceTimeoutNs;
-  private final CutOffDetector cutOffDetector;
+  private final LeaderProgress progress;
   private final NanoClock clock;
   private final MarketClock marketClock;
   private final Listener listener;
@@ -120,6 +114,7 @@ final class LeaderLink {
   private long epoch;
   private long incarnation;
   private boolean acceptsLogons;
+  private boolean isCutOff;
   private boolean isAccepted;
   private boolean mustEvacuate;
   private boolean hasHadMarketTime;
@@ -129,13 +124,11 @@ final class LeaderLink {
   private double utilization;
   private long observedCommitIndex;
   private long observedHorizonNs;
-  private long lastAcceptedTimeNs;
-  private long maxNextSequence;
-  private long sequenceAdvanceTimeNs;
-  private long unacceptedTradingNs;
+
   private long heartbeatDueNs;
 
-  LeaderLink(IngressConfig config, Network network, Listener listener) {
+  LeaderLink(IngressConfig config, Network network, LeaderProgress progress, Listener listener) {
+    this.progress = progress;
     this.listener = listener;
     clock = network.getClock();
     marketClock = config.marketClock();
@@ -149,16 +142,10 @@ final class LeaderLink {
         .sourceId(config.sourceId())
         .isDraining(Flag.NO);
     heartbeatDueNs = clock.nanoTime();
-    lastAcceptedTimeNs = heartbeatDueNs;
-    sequenceAdvanceTimeNs = heartbeatDueNs;
+
     for (IngressConfig.Replica replica : config.replicas()) {
       replicas.add(new Replica(network, replica));
     }
-    cutOffDetector =
-        new CutOffDetector(
-            network,
-            replicas.stream().map(replica -> replica.link).toList(),
-            config.settings().silenceTimeoutNs());
   }
 
   /** Returns the connection to a leader that has accepted this source, or null. */
@@ -185,13 +172,6 @@ final class LeaderLink {
     return epoch;
   }
 
-  /** Returns whether gateways should use another ingress. */
-  boolean isCutOff(long nowNs) {
-    return cutOffDetector.isCutOff()
-        || (getConnection() == null && unacceptedTradingNs > MAX_UNACCEPTED_TRADING_NS)
-        || (getConnection() == null && nowNs - lastAcceptedTimeNs > LEADER_TIMEOUT_NS);
-  }
-
   /** Tells the replicas, from the next {@link #maintainLinks} on, that this source is draining. */
   void announceDrain(long nowNs) {
     heartbeat.isDraining(Flag.YES);
@@ -210,6 +190,10 @@ final class LeaderLink {
 
   void setUtilization(double value) {
     utilization = value;
+  }
+
+  void setCutOff(boolean value) {
+    isCutOff = value;
   }
 
   void setAcceptsLogons(boolean value) {
@@ -232,11 +216,7 @@ final class LeaderLink {
 
   /** Reconnects and sends heartbeats. */
   int maintainLinks(long nowNs) {
-    if (getConnection() != null) {
-      lastAcceptedTimeNs = nowNs;
-      unacceptedTradingNs = 0;
-    }
-    cutOffDetector.checkSilence(nowNs);
+
     boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
     if (isHeartbeatDue) {
       heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
@@ -368,7 +348,7 @@ final class LeaderLink {
       incarnation = random.nextLong();
       observedCommitIndex = 0;
       observedHorizonNs = 0;
-      maxNextSequence = 0;
+
       listener.onEpochChanged();
     }
     epoch = leaderEpoch;
@@ -391,12 +371,14 @@ final class LeaderLink {
         new SourceReportEncoder()
             .wrapAndApplyHeader(scratch, 0, headerEncoder)
             .echoNs(status.leaderTimeNs())
+            .isCutOff(isCutOff ? Flag.YES : Flag.NO)
             .acceptsLogons(acceptsLogons ? Flag.YES : Flag.NO)
             .utilization((float) utilization)
             .requiredFrameIntervalNs((int) requiredFrameIntervalNs)
             .isClockDoubtful(hasHadMarketTime && marketClock.isDoubtful() ? Flag.YES : Flag.NO);
     Objects.requireNonNull(leader).link.send(scratch, 0, report.limit());
     mustEvacuate = status.mustEvacuate() == Flag.YES;
+    progress.update(epoch, leaderTerm, status.positionNs(), mustEvacuate);
     marketFrameIntervalNs = status.frameIntervalNs();
     commitDelayNs = status.commitDelayNs();
     for (var gateway : status.displacedGateways()) {
@@ -466,18 +448,13 @@ final class LeaderLink {
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       lastMessageTimeNs = receiveTimeNs;
-      cutOffDetector.recordMessage(receiveTimeNs);
+
       int templateId = MessageSchema.SEQUENCER.readTemplateId(buffer, offset, length);
       headerDecoder.wrap(buffer, offset);
       if (templateId == ReplicaHeartbeatDecoder.TEMPLATE_ID) {
         term = heartbeatDecoder.wrapAndApplyHeader(buffer, offset, headerDecoder).leaderTerm();
         leaderEpoch = heartbeatDecoder.epoch();
-        if (heartbeatDecoder.nextSequence() > maxNextSequence) {
-          maxNextSequence = heartbeatDecoder.nextSequence();
-          unacceptedTradingNs +=
-              Math.min(receiveTimeNs - sequenceAdvanceTimeNs, 2 * HEARTBEAT_INTERVAL_NS);
-          sequenceAdvanceTimeNs = receiveTimeNs;
-        }
+
         selectLeader();
       } else if (templateId == OutcomeReplyDecoder.TEMPLATE_ID) {
         var reply = new OutcomeReplyDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);

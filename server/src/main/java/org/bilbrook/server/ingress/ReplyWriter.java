@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.random.RandomGenerator;
@@ -14,6 +15,7 @@ import org.bilbrook.protocol.sbe.gateway.LogonAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.MoveEncoder;
 import org.bilbrook.protocol.sbe.gateway.OutcomesEncoder;
+import org.bilbrook.protocol.sbe.gateway.ServerStatusEncoder;
 import org.bilbrook.protocol.sbe.gateway.SessionClosedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusEncoder;
@@ -34,6 +36,8 @@ final class ReplyWriter {
    */
   private static final int MAX_UNBIASED_LENGTH = 1024;
 
+  private static final long SERVER_STATUS_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
   /** A closed session's queue counts against no limit, so a longer one is discarded. */
   private static final int MAX_DRAINED_BYTES = 64 * 1024;
 
@@ -42,6 +46,8 @@ final class ReplyWriter {
   private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
   private final ExpandableArrayBuffer outcomesHeader = new ExpandableArrayBuffer();
   private final MarketClock marketClock;
+  private final LeaderProgress progress;
+  private final ServerStatusEncoder serverStatus = new ServerStatusEncoder();
   private final FramePacer pacer;
   private final ConfirmationLimits confirmationLimits;
   private final ReceiptIssuer receipts;
@@ -50,12 +56,14 @@ final class ReplyWriter {
 
   ReplyWriter(
       MarketClock marketClock,
+      LeaderProgress progress,
       FramePacer pacer,
       ConfirmationLimits confirmationLimits,
       IngressSettings settings,
       ReceiptIssuer receipts) {
     this.receipts = receipts;
     this.marketClock = marketClock;
+    this.progress = progress;
     this.pacer = pacer;
     this.confirmationLimits = confirmationLimits;
     silenceTimeoutMs = (int) NANOSECONDS.toMillis(settings.silenceTimeoutNs());
@@ -90,6 +98,10 @@ final class ReplyWriter {
       connection.close("the gateway does not read its messages");
     }
     sendReceipt(session);
+    if (nowNs - session.serverStatusTimeNs >= SERVER_STATUS_INTERVAL_NS) {
+      session.serverStatusTimeNs = nowNs;
+      sendServerStatus(connection);
+    }
     connection.flush();
     session.lastReplyTimeNs = nowNs;
   }
@@ -137,6 +149,12 @@ final class ReplyWriter {
             .wrapAndApplyHeader(scratch, 0, headerEncoder)
             .marketTimeNs(marketClock.getTimeNs())
             .limit());
+    sendServerStatus(connection);
+  }
+
+  private void sendServerStatus(Connection connection) {
+    progress.encode(serverStatus.wrapAndApplyHeader(scratch, 0, headerEncoder).progress());
+    connection.send(scratch, 0, serverStatus.limit());
   }
 
   void sendUseStream(Connection connection) {
@@ -145,6 +163,7 @@ final class ReplyWriter {
   }
 
   void sendMove(Connection connection) {
+    sendServerStatus(connection);
     connection.send(
         scratch, 0, new MoveEncoder().wrapAndApplyHeader(scratch, 0, headerEncoder).limit());
   }

@@ -30,7 +30,7 @@ final class SessionTable {
   /** For a frame. */
   private static final long GATEWAY_TIMEOUT_NS = SECONDS.toNanos(5);
 
-  /** For the log's answer to a logon. Longer than a restart of all replicas. */
+  /** For a leader's answer to a logon. */
   private static final long PENDING_TIMEOUT_NS = SECONDS.toNanos(15);
 
   /** More orders than a worker can retain. */
@@ -118,6 +118,7 @@ final class SessionTable {
     session.connectTimeNs = connectTimeNs;
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;
+    session.serverStatusTimeNs = nowNs;
 
     limits.applyFirmLimit(firm);
     closePendingSession(session.gatewayId, nowNs);
@@ -340,7 +341,7 @@ final class SessionTable {
       }
       reportAllowance(session, drainTimeNs);
       long silenceNs = drainTimeNs - session.lastFrameTimeNs;
-      if (session.isReadPaused) {
+      if (session.isReadPaused || (!session.isEstablished && leader.getConnection() == null)) {
         session.lastFrameTimeNs = drainTimeNs;
       } else if (!session.isEstablished) {
         if (silenceNs > PENDING_TIMEOUT_NS) {

@@ -2,6 +2,7 @@ package org.bilbrook.server.ingress;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.ArrayListUtil;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -13,6 +14,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  * for only a small share of the time. When n firms are late together the cause is probably the
  * exchange's network or a shared host, and each is charged 1/n² of the wait. See
  * journal/window-closing.md.
+ *
+ * <p>If every gateway is late, the worker may be cut off from them. It then waits until they can
+ * have left, and the leader hands them over. See journal/bug-ingress-cut-off-from-gateways.md.
  */
 final class SlotCloser {
   /** Credit earned by a firm in each second. */
@@ -22,6 +26,9 @@ final class SlotCloser {
 
   /** Fewer firms cannot lengthen the frame interval of the others by being late. */
   private static final int MIN_CONGESTED_FIRM_COUNT = 4;
+
+  /** Firms that have a worker to themselves can feign its isolation, but only this often. */
+  private static final long MIN_CUT_OFF_INTERVAL_NS = TimeUnit.SECONDS.toNanos(60);
 
   /** A firm's remaining entitlement to be waited for. */
   static final class FirmCredit {
@@ -43,6 +50,9 @@ final class SlotCloser {
   private long scanNumber;
   private long previousDrainTimeNs;
   private long graceEndNs;
+  private long cutOffEndNs;
+  private long nextCutOffNs;
+  private boolean isCutOff;
   private long peakFirmCount;
   private long peakEndNs;
   private long sharedLatenessNs;
@@ -56,6 +66,11 @@ final class SlotCloser {
   /** Returns the time below which orders are refused. */
   long getClosedThroughNs() {
     return closedThroughNs;
+  }
+
+  /** Returns whether the worker holds its slots because it has lost all its gateways. */
+  boolean isCutOff() {
+    return isCutOff;
   }
 
   /** Returns the time since the last call during which several firms were late together. */
@@ -92,6 +107,7 @@ final class SlotCloser {
   boolean closeSlots(long deadlineNs, long nowNs) {
     long drainTimeNs = Math.max(previousDrainTimeNs, deadlineNs);
     long closableThroughNs = nowNs;
+    int awaitedCount = 0;
     boolean isInGrace = drainTimeNs < graceEndNs;
     for (int index = 0; index < windows.size(); index++) {
       GatewayWindow window = windows.get(index);
@@ -99,6 +115,7 @@ final class SlotCloser {
         closableThroughNs = Math.min(closableThroughNs, nowNs - window.minOpenNs);
         continue;
       }
+      awaitedCount++;
       if (drainTimeNs > window.dueNs) {
         window.isAwaited = drainTimeNs >= window.creditStartNs;
         if (window.isAwaited) {
@@ -112,8 +129,12 @@ final class SlotCloser {
             Math.min(closableThroughNs, Math.max(window.watermarkNs, expiredThroughNs));
       }
     }
+    isCutOff &= !lateWindows.isEmpty() && drainTimeNs < cutOffEndNs;
     if (!lateWindows.isEmpty()) {
-      closableThroughNs = Math.min(closableThroughNs, chargeLateWindows(drainTimeNs));
+      closableThroughNs =
+          Math.min(
+              closableThroughNs,
+              chargeLateWindows(drainTimeNs, lateWindows.size() == awaitedCount));
       lateWindows.clear();
     }
     previousDrainTimeNs = drainTimeNs;
@@ -125,7 +146,7 @@ final class SlotCloser {
   }
 
   /** Returns the lowest watermark among the late gateways that are still awaited. */
-  private long chargeLateWindows(long drainTimeNs) {
+  private long chargeLateWindows(long drainTimeNs, boolean areAllLate) {
     long lateFirmCount = countLateFirms();
     // Some gateway is the last to recover from a shared stall, which must not use up its credit.
     if (lateFirmCount >= peakFirmCount || drainTimeNs > peakEndNs) {
@@ -150,6 +171,16 @@ final class SlotCloser {
           window.firmCredit.creditNs.takeTokens(chargeNs, drainTimeNs) == chargeNs
               && window.stallChargeNs <= maxWindowNs
               && latenessNs <= Math.max(maxWindowNs, settings.maxSharedStallNs());
+      if (!window.isAwaited
+          && areAllLate
+          && lateFirmCount >= MIN_CONGESTED_FIRM_COUNT
+          && drainTimeNs >= nextCutOffNs) {
+        isCutOff = true;
+        cutOffEndNs = window.dueNs + settings.silenceTimeoutNs() * 5 / 3;
+        nextCutOffNs = drainTimeNs + MIN_CUT_OFF_INTERVAL_NS;
+        monitor.recordCutOff(lateWindows.size(), lateFirmCount, latenessNs);
+      }
+      window.isAwaited |= isCutOff;
       if (window.isAwaited) {
         closableThroughNs = Math.min(closableThroughNs, window.watermarkNs);
       } else {

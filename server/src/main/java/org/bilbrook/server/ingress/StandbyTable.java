@@ -90,6 +90,11 @@ final class StandbyTable {
     standbys.removeIf(standby -> standby.connection.equals(connection));
   }
 
+  boolean contains(Connection connection, int gatewayId) {
+    return standbys.stream()
+        .anyMatch(it -> it.connection.equals(connection) && it.request.gatewayId() == gatewayId);
+  }
+
   /** Requests a gateway to leave its worker, unless a request is pending. */
   void requestEvacuation(int gatewayId, long nowNs) {
     for (Standby standby : standbys) {

@@ -207,6 +207,7 @@ final class LogonProcessor {
    */
   private boolean isHandoverDue(LogonRequest request, Source previousSource) {
     return previousSource.hasFailed()
+        || (previousSource.link != null && previousSource.link.isCutOff())
         || (previousSource.isUnreachable()
             && !outages.isBacklogExpired(request.connectTimeNs() - Source.RECONNECT_GRACE_NS));
   }

@@ -1,5 +1,6 @@
 package org.bilbrook.server.replica;
 
+import java.util.function.IntConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.bilbrook.core.ordering.BoundLimits;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ final class OutageTimes {
 
   void recordEviction(int gatewayId, long horizonNs) {
     evictionTimesNs.put(gatewayId, horizonNs);
+  }
+
+  /** Passes each evicted gateway that has not logged on again to {@code consumer}. */
+  void forEachEvicted(IntConsumer consumer) {
+    evictionTimesNs.forEachLong((gatewayId, _) -> consumer.accept((int) gatewayId));
   }
 
   void recordStall(int gatewayId, long startNs) {

@@ -383,7 +383,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       publishState();
     }
     for (SourceHandler handler : handlers) {
-      handler.link.sendHeartbeat(getLeaderTerm(), getPublicEpoch(), state.getNextSequence());
+      handler.link.sendHeartbeat(getLeaderTerm(), getPublicEpoch());
       handler.advanceSilenceTimer();
       handler.idleNs += HEARTBEAT_INTERVAL_NS;
       if (handler.idleNs > SOURCE_IDLE_TIMEOUT_NS) {
@@ -413,7 +413,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       connection.setMaxMessageLength(FragmentWriter.MAX_FRAGMENT_LENGTH);
       handlers.add(this);
       setResponsive(true);
-      link.sendHeartbeat(getLeaderTerm(), getPublicEpoch(), state.getNextSequence());
+      link.sendHeartbeat(getLeaderTerm(), getPublicEpoch());
     }
 
     @Override

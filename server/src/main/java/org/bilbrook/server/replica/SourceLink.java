@@ -47,6 +47,7 @@ final class SourceLink {
   private boolean isReadEnabled = true;
   private boolean acceptsLogons = true;
   private boolean isDraining;
+  private boolean isCutOff;
   private boolean isClockDoubtful;
   private int unansweredStatusCount;
   private long roundTripNs;
@@ -88,6 +89,10 @@ final class SourceLink {
     this.isDraining = isDraining;
   }
 
+  boolean isCutOff() {
+    return isCutOff;
+  }
+
   boolean acceptsLogons() {
     return acceptsLogons;
   }
@@ -110,11 +115,16 @@ final class SourceLink {
   }
 
   void sendStatus(
-      long nowNs, int frameIntervalNs, boolean mustEvacuate, IntArrayList displacedGatewayIds) {
+      long nowNs,
+      long positionNs,
+      int frameIntervalNs,
+      boolean mustEvacuate,
+      IntArrayList displacedGatewayIds) {
     var gateways =
         statusEncoder
             .wrapAndApplyHeader(message, 0, header)
             .leaderTimeNs(nowNs)
+            .positionNs(positionNs)
             .frameIntervalNs(frameIntervalNs)
             .commitDelayNs(commitDelayNs)
             .mustEvacuate(mustEvacuate ? Flag.YES : Flag.NO)
@@ -134,16 +144,16 @@ final class SourceLink {
   void onReport(SourceReportDecoder report, long nowNs) {
     unansweredStatusCount--;
     acceptsLogons = report.acceptsLogons() == Flag.YES;
+    isCutOff = report.isCutOff() == Flag.YES;
     utilization = report.utilization();
     requiredFrameIntervalNs = report.requiredFrameIntervalNs();
     roundTripNs = nowNs - report.echoNs();
     isClockDoubtful = report.isClockDoubtful() == Flag.YES;
   }
 
-  void sendHeartbeat(long leaderTerm, long epoch, long nextSequence) {
+  void sendHeartbeat(long leaderTerm, long epoch) {
     var encoder = new ReplicaHeartbeatEncoder().wrapAndApplyHeader(message, 0, header);
-    sendMessage(
-        message, encoder.leaderTerm(leaderTerm).epoch(epoch).nextSequence(nextSequence).limit());
+    sendMessage(message, encoder.leaderTerm(leaderTerm).epoch(epoch).limit());
   }
 
   void sendSourceAccepted(long term, Map<Long, Integer> gatewayIdsBySession) {

@@ -220,6 +220,15 @@ final class SourceManager {
   void sendStatuses(long nowNs) {
     List<Source> sources = sessions.getSources();
     displacedGatewayIds.clear();
+    outages.forEachEvicted(
+        gatewayId -> {
+          // A gateway that had no standby connection at the eviction may still be at its source.
+          if (!sessions
+              .getSource(sessions.getSession(gatewayId).sourceId())
+              .isResponsive(evictionTimeoutNs)) {
+            displacedGatewayIds.addInt(gatewayId);
+          }
+        });
     int frameIntervalNs = 0;
     for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
@@ -243,6 +252,7 @@ final class SourceManager {
       if (link != null) {
         link.sendStatus(
             nowNs,
+            source.isPaused ? marketClock.getTimeNs() : source.fragmentTimeNs,
             frameIntervalNs,
             source.mustEvacuate(),
             source.isLeaving() ? NO_GATEWAY_IDS : displacedGatewayIds);

@@ -68,6 +68,7 @@ class EvictionTest {
     fixture.workerNetworks[0].setPaused(true);
     fixture.simulation.partitionOneWay("gateway0", "ingress1");
     fixture.runMilliseconds(180);
+    fixture.simulation.resetConnections("gateway0", "ingress0");
     fixture.workerNetworks[0].setPaused(false);
     fixture.runMilliseconds(10);
     fixture.simulation.healPartitions();
@@ -109,8 +110,7 @@ class EvictionTest {
     gateway.setOrderRate(20_000);
     fixture.workerNetworks[0].setPaused(true);
     fixture.simulation.setDelay("ingress1", "replica0", 40 * MILLISECOND_NS, 0);
-    fixture.runUntil(
-        () -> gateway.isLoggedOn() && gateway.client.getIngressName().equals("ingress1"));
+    fixture.runUntil(() -> gateway.stateChanges.getLast().startsWith("LOGGED_ON ingress ingress1"));
     int stateChangeCount = gateway.stateChanges.size();
     fixture.drainAndVerify();
 

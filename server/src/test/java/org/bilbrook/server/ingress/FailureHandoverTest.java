@@ -5,10 +5,12 @@ import static org.bilbrook.server.ingress.HandoverSupport.assertNoRefusal;
 import static org.bilbrook.server.ingress.HandoverSupport.startTrading;
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.bilbrook.server.replica.SequencerSettings;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +21,6 @@ class FailureHandoverTest {
   private final OrderEntryFixture fixture = new OrderEntryFixture(2);
 
   @Test
-  @ExpectedFailure("journal/bug-ingress-cut-off-from-gateways.md")
   void refusesNothingWhenIngressLosesOnlyItsGateways() {
     var cluster = new OrderEntryFixture(2);
     HandoverSupport.startTrading(cluster, 8);
@@ -30,6 +31,25 @@ class FailureHandoverTest {
     cluster.drainAndVerify();
 
     assertEquals(0, cluster.countRefusals());
+  }
+
+  /** The bound of "Gateways that all fall silent" in docs/concepts/limits.md. */
+  @Test
+  void firmsThatFeignIsolationOfTheirIngressDelayOthersOnceInSixtySeconds() {
+    startTrading(fixture, 8);
+    SimulatedGateway other = fixture.gateways.get(1);
+    for (int maxLatencyMs : List.of(310, 125)) {
+      other.maxLatencyNs = 0;
+      for (boolean isPaused : List.of(true, false)) {
+        for (int gatewayId = 0; gatewayId < 8; gatewayId += 2) {
+          fixture.gateways.get(gatewayId).network.setPaused(isPaused);
+        }
+        fixture.runMilliseconds(isPaused ? 1000 : 5000);
+      }
+      assertTrue(
+          other.maxLatencyNs < maxLatencyMs * MILLISECOND_NS, "latency " + other.maxLatencyNs);
+    }
+    assertEquals(Map.of(), other.refusals);
   }
 
   @Test

@@ -31,7 +31,7 @@ class LogonOrderTest {
   }
 
   @Test
-  void acceptsFirstLogonOnOlderStandbyConnection() {
+  void rejectsDelayedFirstLogonOnOlderStandbyConnection() {
     var standby = new RawGateway(fixture);
     standby.sendMessage(RawGateway.createStandby(0));
     fixture.runMilliseconds(10);
@@ -39,7 +39,7 @@ class LogonOrderTest {
     standby.logOn(0);
     fixture.runMilliseconds(10);
 
-    assertEquals(DisconnectCode.FENCED, active.disconnectCode);
-    assertNull(standby.disconnectCode);
+    assertNull(active.disconnectCode);
+    assertEquals(DisconnectCode.UNAVAILABLE, standby.disconnectCode);
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,7 +76,7 @@ class LongOutageTest {
     assertRefusalReasons(Set.of(), fixture);
   }
 
-  /** The workers close their sessions after 10 s, and then resend their fragments at 2 MB/s. */
+  /** The connections close after 10 s, and the workers later resend their fragments at 2 MB/s. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void keepsRetainedOrdersOfSessionsThatWorkerHasClosed(int workerCount) {
@@ -88,7 +87,9 @@ class LongOutageTest {
     fixture.leader.crash();
     fixture.runMilliseconds(9900);
     long retainedSequence = gateway.client.getNextGatewaySequence();
-    fixture.runMilliseconds(600);
+    fixture.runMilliseconds(100);
+    fixture.simulation.resetConnections("gateway0");
+    fixture.runMilliseconds(500);
     assertFalse(gateway.isLoggedOn());
     for (String host : List.of("ingress0", "ingress1")) {
       fixture.simulation.impairLinks(host, List.of("replica1"), 0, 2_000_000);
@@ -148,7 +149,6 @@ class LongOutageTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-refusals-after-long-outage.md")
   void refusesNothingAfterOutageOfElevenSeconds() {
     var fixture = new OrderEntryFixture(1);
     HandoverSupport.startTrading(fixture, 1);

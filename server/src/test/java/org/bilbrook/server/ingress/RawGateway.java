@@ -151,7 +151,7 @@ final class RawGateway implements ConnectionHandler {
           }
         }
       }
-      case 14, 16, 18, 20 -> {}
+      case 14, 16, 18, 19, 20 -> {}
       case 15 -> moveCount++;
       default -> {
         disconnectCode = DisconnectCode.fromCode(buffer.getByte(offset + 8));

@@ -117,6 +117,8 @@ class SessionRecoveryTest {
   void staysAtIngressThatReturnsFromEviction() {
     fixture.startTrading(2, 2000);
     fixture.simulation.partitionOneWay("ingress0", "replica0");
+    // With a standby connection the gateway would leave before the eviction.
+    fixture.simulation.partitionHosts("gateway0", "ingress1");
     fixture.runMilliseconds(250);
     fixture.simulation.healPartitions();
     fixture.runMilliseconds(100);

@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.transport.Security;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,22 +31,14 @@ class StandbyNodeTest {
     HandoverSupport.assertNoRefusal(fixture, 300, "b");
   }
 
-  @Test
-  void returnsToPreferredWorker() {
-    logOnAtSecondWorker("a", "a", "b");
+  /** A node's workers fail together, so a move between them would gain nothing. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void staysAtSecondWorkerOfPreferredNode(String thirdNodeName) {
+    logOnAtSecondWorker("a", "a", thirdNodeName);
+    fixture.runMilliseconds(10_000);
 
-    assertReturnWithoutRefusal();
-  }
-
-  @Test
-  void returnsToPreferredWorkerOfOnlyNode() {
-    logOnAtSecondWorker("a", "a", "a");
-
-    assertReturnWithoutRefusal();
-  }
-
-  private void assertReturnWithoutRefusal() {
-    fixture.runUntil(() -> fixture.workers[0].getStatus().gatewayCount() == 1);
+    assertEquals(1, fixture.workers[1].getStatus().gatewayCount());
     HandoverSupport.assertNoRefusal(fixture, 100, "a");
   }
 

@@ -72,7 +72,6 @@ class LastingFaultsTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-client-stays-on-faulty-link.md")
   void gatewaysLeaveIngressWithThrottledReplies() {
     ScriptedRun run = startRun();
     run.simulation.impairLinks("ingress-1", listNames(run.cluster.gateways), 0, 5000);
@@ -81,7 +80,6 @@ class LastingFaultsTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-client-stays-on-faulty-link.md")
   void gatewaysLeaveIngressThatReceivesNoFrames() {
     ScriptedRun run = startRun();
     run.cluster.gateways.forEach(host -> run.simulation.partitionOneWay(host.name, "ingress-1"));
