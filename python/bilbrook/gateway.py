@@ -80,6 +80,7 @@ class Gateway:
         callbacks = SessionCallbacks(
             self._encode_logon,
             self._encode_standby,
+            lambda: self._first_unsent_sequence,
             self._finish_session,
             self._start_session,
             self._end_session,
@@ -87,8 +88,7 @@ class Gateway:
         )
         self._clock = SystemClock()
         self._connector = IngressConnector(
-            credentials.ingresses,
-            credentials.create_tls_context(),
+            credentials,
             lambda: Prober(reported_bound_ns, self._clock),
             callbacks,
             logon_timeout_s,
@@ -328,7 +328,8 @@ class Gateway:
             self._sender.cancel()
             self._sender = None
             if self._has_lease:
-                renewals = renew_lease(self._credentials.ingresses, self._encode_renewal)
+                endpoints = (*self._credentials.ingresses, *self._connector.advertised_endpoints)
+                renewals = renew_lease(endpoints, self._encode_renewal)
                 self._renewer = asyncio.create_task(renewals)
 
     def _send_frame(self, link: IngressLink) -> None:

@@ -12,10 +12,9 @@ from bilbrook.wire import PROBE_FORMAT, ServiceError, encode_message, encode_tex
 
 SCHEMA_ID = 2
 SCHEMA_VERSION = 3
-LOGON, FRAME, STANDBY, LEASE_RENEWAL, STANDBY_ECHO = 1, 2, 3, 5, 9
+LOGON, FRAME, STANDBY, LEASE_RENEWAL = 1, 2, 3, 5
 LOGON_ACCEPTED, STATUS, OUTCOMES, DISCONNECT, STANDBY_ACCEPTED, MOVE = 10, 11, 12, 13, 14, 15
-RECEIPT = 18
-SESSION_CLOSED = 21
+RECEIPT, SERVER_STATUS, ENDPOINTS, SESSION_CLOSED = 18, 19, 20, 21
 OUTCOME_REQUEST, STORED_OUTCOMES = 4, 17
 FATAL_DISCONNECT_CODES = frozenset({1, 2, 3, 4, 9})
 EVICTED_DISCONNECT_CODE = 8
@@ -89,10 +88,6 @@ class Order(NamedTuple):
 
 def _encode_message(template_id: int, block: bytes, data: bytes) -> bytes:
     return encode_message(SCHEMA_ID, template_id, block, data, SCHEMA_VERSION)
-
-
-def encode_standby_echo(market_time_ns: int, receive_time_ns: int) -> bytes:
-    return _encode_message(STANDBY_ECHO, struct.pack("<qq", market_time_ns, receive_time_ns), b"")
 
 
 def encode_lease_renewal(token: str, gateway_id: int, instance_id: int, number: int) -> bytes:

@@ -4,14 +4,13 @@ import asyncio
 import contextlib
 import functools
 import random
-import time
 from collections.abc import Callable
 
 from bilbrook import relay_session
 from bilbrook.credentials import Credentials, Endpoint
 from bilbrook.endpoint_selector import EndpointSelector, SelectorSettings, ServerProgress
 from bilbrook.relay_session import SCHEMA_ID, VERSION, RelaySession, encode_feed_message
-from bilbrook.wire import CONNECTION_ERRORS, Connection, Message, ServiceError
+from bilbrook.wire import CONNECTION_ERRORS, Connection, Message, ServiceError, read_loop_time_ns
 
 _LOGON_REPLY, _SERVER_STATUS, _ENDPOINTS, _START_SESSION, _STANDBY = 2, 13, 16, 17, 18
 # A starting client has no feed to lose, and its first relay may be busy with other logons.
@@ -100,7 +99,7 @@ class RelayConnector:
             max_lag_ns=500_000_000,
             return_interval_ns=10_000_000_000,
         )
-        self._selector = EndpointSelector(credentials.relays, settings, self, _read_time_ns())
+        self._selector = EndpointSelector(credentials.relays, settings, self, read_loop_time_ns())
         self._timer = asyncio.get_running_loop().call_later(0, self._run_selector)
 
     async def wait_for_session(self, timeout_s: float) -> RelaySession | None:
@@ -142,7 +141,7 @@ class RelayConnector:
         if (
             (active_session := self._active and self._active.session)
             and self._get_subscription()
-            and self._selector.is_active_serving(_read_time_ns())
+            and self._selector.is_active_serving(read_loop_time_ns())
         ):
             self._candidate = link
             self._takeover_task = asyncio.create_task(
@@ -157,7 +156,7 @@ class RelayConnector:
         self._clear_candidate(link)
 
     def _run_selector(self) -> None:
-        wait_s = self._selector.do_work(_read_time_ns()) / 1e9
+        wait_s = self._selector.do_work(read_loop_time_ns()) / 1e9
         self._schedule_selector(wait_s + 1e-6)
 
     def _schedule_selector(self, delay_s: float = 0) -> None:
@@ -195,7 +194,7 @@ class RelayConnector:
 
     def _process_message(self, link: _RelayLink, message: Message) -> None:
         template_id = relay_session.check_reject(message).template_id
-        now_ns = _read_time_ns()
+        now_ns = read_loop_time_ns()
         if template_id == _SERVER_STATUS:
             *progress, is_draining, is_return_requested, send_time_ns = message.unpack_fields(
                 "qqq??q"
@@ -230,11 +229,11 @@ class RelayConnector:
         if self._active:
             self.stop_session(self._active.endpoint)
         self._active = link
-        self._selector.on_session_started(link.endpoint, _read_time_ns())
+        self._selector.on_session_started(link.endpoint, read_loop_time_ns())
         self._schedule_selector()
 
     def _fail_link(self, link: _RelayLink, error: Exception) -> None:
-        now_ns = _read_time_ns()
+        now_ns = read_loop_time_ns()
         # Another relay than the active one may be out of date. If it is right, that one follows.
         if isinstance(error, ServiceError) and link is self._candidate:
             self._selector.on_impaired(link.endpoint, now_ns)
@@ -264,7 +263,3 @@ class RelayConnector:
             self._candidate = None
             if self._takeover_task:
                 self._takeover_task.cancel()
-
-
-def _read_time_ns() -> int:
-    return int(time.monotonic() * 1e9)

@@ -106,6 +106,11 @@ def decode_message(schema_id: int, message: bytes, max_version: int = SCHEMA_VER
     return Message(template_id, block, message[data_offset:], time.monotonic_ns())
 
 
+def read_loop_time_ns() -> int:
+    """Reads the clock of asyncio's timers."""
+    return int(time.monotonic() * 1e9)
+
+
 class Probe(NamedTuple):
     reading_ns: int
     monotonic_ns: int
@@ -196,10 +201,13 @@ class Prober:
 
 
 @contextlib.asynccontextmanager
-async def _limit_silence(timeout_s: float | None) -> AsyncIterator[Callable[[], None]]:
+async def _limit_silence(
+    timeout_s: float | None, on_silence: Callable[[], None] | None = None
+) -> AsyncIterator[Callable[[], None]]:
     """Like `asyncio.timeout`, and yields a function that restarts the timeout.
 
     A pause of the event loop, in which no socket is read, counts as one check interval at most.
+    With `on_silence`, each timeout calls that instead of raising.
     """
     loop = asyncio.get_running_loop()
     check_count = 0
@@ -212,10 +220,13 @@ async def _limit_silence(timeout_s: float | None) -> AsyncIterator[Callable[[], 
     def check_timeout(interval_s: float) -> None:
         nonlocal check_count, timer
         if check_count == _CHECKS_PER_TIMEOUT:
-            timeout.reschedule(loop.time())
-        else:
-            check_count += 1
-            timer = loop.call_later(interval_s, check_timeout, interval_s)
+            if not on_silence:
+                timeout.reschedule(loop.time())
+                return
+            check_count = 0
+            on_silence()
+        check_count += 1
+        timer = loop.call_later(interval_s, check_timeout, interval_s)
 
     async with asyncio.timeout(None) as timeout:
         if timeout_s is not None:
@@ -273,9 +284,14 @@ class Connection:
         if not self._writer.is_closing():
             self._writer.write(framed_message)
 
-    async def receive(self, timeout_s: float | None, max_version: int = SCHEMA_VERSION) -> Message:
-        """Raises TimeoutError after `timeout_s` without progress on the next message."""
-        async with _limit_silence(timeout_s) as restart_timeout:
+    async def receive(
+        self,
+        timeout_s: float | None,
+        max_version: int = SCHEMA_VERSION,
+        on_silence: Callable[[], None] | None = None,
+    ) -> Message:
+        """After `timeout_s` without progress, it calls `on_silence`, or raises TimeoutError."""
+        async with _limit_silence(timeout_s, on_silence) as restart_timeout:
             (length,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
             if not _HEADER.size <= length <= _MAX_MESSAGE_LENGTH:
                 raise ConnectionError(f"message length {length} is out of range")

@@ -198,13 +198,14 @@ def test_ingress_accepts_standby_connection_and_logon_on_it(cluster: Cluster) ->
         async with Gateway(cluster.credentials) as gateway:
             await submit_until_acknowledged(gateway, b"before")
             connector = gateway._connector
-            while not ((standby := connector._standby) and standby.standby_since_s):
+            while len(links := [it for it in connector._links.values() if it.server_status]) < 2:
                 await asyncio.sleep(0.01)
+            standby = next(it for it in links if it is not connector._active)
 
             connector._active.connection.close()
 
             await submit_until_acknowledged(gateway, b"after")
-            assert standby.is_logon_sent
+            assert standby.has_logon
 
     run_test(check())
 

@@ -144,6 +144,7 @@ def test_logs_on_as_new_client_when_entered_again() -> None:
 
         logon = asyncio.create_task(cluster.gateway.__aenter__())
         connection = await cluster.accept_connection("a1")
+        await connection.read_request(messages.LOGON)
         connection.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq22x", 2, 1, 1))
         connection.send_acknowledgement(1, 70)
         await logon

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import struct
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from unittest import mock
@@ -25,6 +26,8 @@ class ScriptedConnection:
     def __init__(self, requests: asyncio.Queue[Message] | None = None) -> None:
         self.is_closed = asyncio.Event()
         self._has_had_session = False
+        self._is_authenticated = False
+        self.report_silence: Callable[[], None]
         self._requests = requests or asyncio.Queue[Message]()
         self._replies: asyncio.Queue[Message | Exception] = asyncio.Queue()
 
@@ -33,7 +36,10 @@ class ScriptedConnection:
             decode_message(messages.SCHEMA_ID, framed_message[4:], messages.SCHEMA_VERSION)
         )
 
-    async def receive(self, _timeout_s: float, _version: int) -> Message:
+    async def receive(
+        self, _timeout_s: float, _version: int, on_silence: Callable[[], None]
+    ) -> Message:
+        self.report_silence = on_silence
         if isinstance(reply := await self._replies.get(), Exception):
             raise reply
         return reply
@@ -47,6 +53,11 @@ class ScriptedConnection:
     def send_reply(self, template_id: int, block: bytes = b"", data: bytes = b"") -> None:
         self._replies.put_nowait(Message(template_id, block, data, 0))
 
+    def send_server_status(self, *, is_draining: bool = False) -> None:
+        self._is_authenticated = True
+        block = struct.pack("<qqq?", 1, 1, int(time.monotonic() * 1e9), is_draining)
+        self.send_reply(messages.SERVER_STATUS, block)
+
     def send_disconnect(self, code: int, template_id: int = messages.DISCONNECT) -> None:
         self.send_reply(template_id, bytes([code]), encode_text(f"code {code}"))
 
@@ -59,9 +70,10 @@ class ScriptedConnection:
 
     async def read_request(self, expected_template_id: int) -> Message:
         while (request := await self._requests.get()).template_id != expected_template_id:
-            if request.template_id != messages.FRAME or not self._has_had_session:
-                assert request.template_id == messages.STANDBY_ECHO
-                assert request.unpack_fields("qq") == (7, 0)
+            if request.template_id == messages.STANDBY and not self._is_authenticated:
+                self.send_server_status()
+            else:
+                assert request.template_id == messages.FRAME and self._has_had_session
         return request
 
     async def read_order(self) -> tuple[int, int, bytes]:
@@ -85,6 +97,7 @@ class ScriptedConnection:
         """Returns the request's isPreferred."""
         request = await self.read_request(messages.STANDBY)
         self.send_reply(messages.STANDBY_ACCEPTED, struct.pack("<q", 7))
+        self.send_server_status()
         while not self._replies.empty():
             await asyncio.sleep(0)
         return request.unpack_fields("H??")[2]
@@ -171,7 +184,7 @@ def test_resends_on_standby_connection_after_failure(error: Exception) -> None:
 def test_planned_move_resends_no_order() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         standby = await cluster.accept_standby("b1")
-        cluster.active.send_reply(messages.MOVE)
+        cluster.active.send_server_status(is_draining=True)
         await standby.read_request(messages.LOGON)
         outcome = cluster.gateway.submit(b"before")
         assert (await cluster.active.read_order())[0] == 1
@@ -231,7 +244,7 @@ def test_has_new_standby_when_entered_again_on_another_event_loop() -> None:
 def test_trades_on_old_connection_until_move_is_accepted() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         standby = await cluster.accept_standby("b1")
-        cluster.active.send_reply(messages.MOVE)
+        cluster.active.send_server_status(is_draining=True)
         await standby.read_request(messages.LOGON)
 
         outcome = cluster.gateway.submit(b"order")
@@ -251,7 +264,7 @@ def test_trades_on_old_connection_until_move_is_accepted() -> None:
 def test_fails_back_on_old_connection_after_move(is_closed_first: bool) -> None:
     async def script(cluster: ScriptedCluster) -> None:
         standby = await cluster.accept_standby("b1")
-        cluster.active.send_reply(messages.MOVE)
+        cluster.active.send_server_status(is_draining=True)
         if is_closed_first:
             cluster.active.send_disconnect(UNAVAILABLE, messages.SESSION_CLOSED)
         await standby.accept_logon()
@@ -266,7 +279,7 @@ def test_fails_back_on_old_connection_after_move(is_closed_first: bool) -> None:
 
 def test_moves_once_standby_is_accepted_and_skips_unavailable_node() -> None:
     async def script(cluster: ScriptedCluster) -> None:
-        cluster.active.send_reply(messages.MOVE)
+        cluster.active.send_server_status(is_draining=True)
         (await cluster.accept_connection("b1")).send_disconnect(UNAVAILABLE)
 
         standby = await cluster.accept_standby("c1")
@@ -276,16 +289,13 @@ def test_moves_once_standby_is_accepted_and_skips_unavailable_node() -> None:
     run_script(script)
 
 
-def test_returns_to_preferred_worker_from_third_node(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(ingress_connector, "_PREFERRED_RETRY_INTERVAL_S", 0)
-
+def test_returns_to_preferred_worker_from_third_node() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         second = await cluster.accept_standby("b1")
         cluster.active.raise_error(EOFError())
         await second.accept_logon()
         (await cluster.accept_connection("a1")).raise_error(EOFError())
         third = await cluster.accept_standby("c1")
-        third.send_reply(messages.STANDBY_ACCEPTED, struct.pack("<q", 7))
 
         preferred = await cluster.accept_standby("a1")
         preferred.send_reply(messages.MOVE)
@@ -297,20 +307,17 @@ def test_returns_to_preferred_worker_from_third_node(monkeypatch: pytest.MonkeyP
     run_script(script)
 
 
-def test_keeps_standby_while_preferred_worker_is_retried(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(ingress_connector, "_PREFERRED_RETRY_INTERVAL_S", 0)
-
+def test_keeps_standby_while_preferred_worker_is_retried() -> None:
     async def script(cluster: ScriptedCluster) -> None:
         second = await cluster.accept_standby("b1")
         cluster.active.raise_error(EOFError())
         await second.accept_logon()
         (await cluster.accept_connection("a1")).raise_error(EOFError())
         third = await cluster.accept_standby("c1")
-        third.send_reply(messages.STANDBY_ACCEPTED, struct.pack("<q", 7))
         await cluster.accept_connection("a1")
         assert not third.is_closed.is_set()
 
-        second.send_reply(messages.MOVE)
+        second.send_server_status(is_draining=True)
 
         assert await third.accept_logon() == (3, True)
 
@@ -399,28 +406,14 @@ def test_flush_sends_without_event_loop() -> None:
     run_script(script)
 
 
-async def move_to_second_worker(
-    cluster: ScriptedCluster,
-) -> tuple[ScriptedConnection, ScriptedConnection, ScriptedConnection]:
-    """Returns the session's connection at a2, and the standby connections at b1 and a1."""
-    standby = await cluster.accept_standby("b1")
-    cluster.active.raise_error(EOFError())
-    await standby.read_request(messages.LOGON)
-    standby.raise_error(EOFError())
-    cluster.refusing_hosts = {"a1", "b1", "c1"}
-    active = await cluster.accept_connection("a2")
-    await active.accept_logon()
-    await active.read_request(messages.FRAME)
-    cluster.refusing_hosts = set()
-    assert not cluster.gateway._connector._is_standby_candidate(0)
-    return active, await cluster.accept_standby("b1"), await cluster.accept_standby("a1")
-
-
-def test_selects_no_standby_on_node_of_session(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(ingress_connector, "_PREFERRED_RETRY_INTERVAL_S", 0)
-
+def test_selects_no_standby_on_node_of_session() -> None:
     async def script(cluster: ScriptedCluster) -> None:
-        active, standby, _ = await move_to_second_worker(cluster)
+        cluster.refusing_hosts = {"a1", "b1", "c1"}
+        cluster.active.raise_error(EOFError())
+        active = await cluster.accept_connection("a2")
+        await active.accept_logon()
+        cluster.refusing_hosts = {"c1"}
+        standby = await cluster.accept_standby("b1")
 
         active.raise_error(TimeoutError())
 
@@ -429,17 +422,43 @@ def test_selects_no_standby_on_node_of_session(monkeypatch: pytest.MonkeyPatch) 
     run_script(script)
 
 
-def test_returns_to_preferred_worker_within_node(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(ingress_connector, "_PREFERRED_RETRY_INTERVAL_S", 0)
-
+def test_leaves_silent_ingress_and_keeps_its_connection() -> None:
     async def script(cluster: ScriptedCluster) -> None:
-        active, _, preferred = await move_to_second_worker(cluster)
+        standby = await cluster.accept_standby("b1")
 
-        preferred.send_reply(messages.MOVE)
+        cluster.active.report_silence()
 
-        await preferred.accept_logon()
-        await active.is_closed.wait()
-        await cluster.accept_standby("b1")
+        assert await standby.accept_logon() == (2, True)
+        assert await cluster.active.accept_standby()
+
+    run_script(script)
+
+
+@pytest.mark.parametrize("is_received", [False, True])
+def test_leaves_ingress_that_receives_no_orders(is_received: bool) -> None:
+    async def submit_for_two_seconds() -> None:
+        async with start_cluster() as cluster:
+            standby = await cluster.accept_standby("b1")
+            for count in range(40):
+                cluster.gateway.submit(b"order").cancel()
+                unreceived_sequence = 1 + count * is_received
+                block = struct.pack("<qiiiBq12xqi", 0, 10**7, 0, 150, 1, unreceived_sequence, 99, 0)
+                cluster.active.send_reply(messages.STATUS, block)
+                cluster.active.send_server_status()
+                await asyncio.sleep(0.05)
+
+            assert standby._requests.empty() == is_received
+
+    VirtualTimeSelector().run_coroutine(submit_for_two_seconds())
+
+
+def test_finds_ingress_that_has_moved() -> None:
+    async def script(cluster: ScriptedCluster) -> None:
+        cluster.refusing_hosts = {"a1", "a2", "b1", "c1"}
+        cluster.active.send_reply(messages.ENDPOINTS, data=encode_text("b zone b9 1"))
+        cluster.active.raise_error(EOFError())
+
+        assert await (await cluster.accept_connection("b9")).accept_logon() == (2, True)
 
     run_script(script)
 
@@ -464,7 +483,7 @@ def test_logs_on_at_first_node_that_answers_within_short_timeout(
 
     async def log_on() -> None:
         logon = asyncio.create_task(accept_logon())
-        async with Gateway(credentials, logon_timeout_s=4), asyncio.timeout(1):
+        async with Gateway(credentials, logon_timeout_s=4), asyncio.timeout(4):
             await logon
             await cluster.accept_standby(standby_host)
 

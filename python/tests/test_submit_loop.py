@@ -43,7 +43,9 @@ class EchoCountingIngress(threading.Thread):
             while prefix := requests.read(4):
                 encoded = requests.read(int.from_bytes(prefix, "little"))
                 request = decode_message(messages.SCHEMA_ID, encoded, messages.SCHEMA_VERSION)
-                if request.template_id == messages.LOGON:
+                if request.template_id == messages.STANDBY:
+                    self._send_message(messages.SERVER_STATUS, struct.pack("<qqqx", 1, 1, 1))
+                elif request.template_id == messages.LOGON:
                     self._send_status()
                     self._send_message(messages.LOGON_ACCEPTED, struct.pack("<qqq22x", 1, 1, 1))
                 elif request.template_id == messages.FRAME:
