@@ -51,11 +51,6 @@
     <field name="tag" id="4" type="tag" description="HMAC-SHA256 of the fields above, under the SHA-256 of the firm's token"/>
   </sbe:message>
 
-  <sbe:message name="StandbyEcho" id="9" description="Optional, on the session's connection: reports a StandbyAccepted of the standby connection">
-    <field name="marketTimeNs" id="1" type="int64" description="From that message"/>
-    <field name="receiveTimeNs" id="2" type="int64" description="Its arrival on the probes' monotonic clock"/>
-  </sbe:message>
-
   <sbe:message name="OutcomeRequest" id="4" description="Asks for outcomes that the log retains, confirmed or not. At most one is unanswered">
     <field name="firstGatewaySequence" id="1" type="int64"/>
     <field name="endGatewaySequence" id="2" type="int64" description="Exclusive"/>

@@ -311,16 +311,6 @@ final class IngressConnector {
     }
 
     @Override
-    public void onStandbyAccepted(IngressLink link, long marketTimeNs, long receiveTimeNs) {
-      // The echoes must come from one path, so the oldest standby connection supplies them.
-      IngressLink standby =
-          links.get(links.get(0).equals(active) ? Math.min(1, links.size() - 1) : 0);
-      if (hasSession && active != null && link.equals(standby)) {
-        active.sendStandbyEcho(marketTimeNs, receiveTimeNs);
-      }
-    }
-
-    @Override
     public void onStreamRequested(IngressLink link, long receiveTimeNs) {
       if (link.equals(active)) {
         listener.onStreamRequested(receiveTimeNs);

@@ -27,7 +27,6 @@ import org.bilbrook.protocol.sbe.gateway.ReceiptDecoder;
 import org.bilbrook.protocol.sbe.gateway.ServerStatusDecoder;
 import org.bilbrook.protocol.sbe.gateway.SessionClosedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyAcceptedDecoder;
-import org.bilbrook.protocol.sbe.gateway.StandbyEchoEncoder;
 import org.bilbrook.protocol.sbe.gateway.StandbyEncoder;
 import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
 import org.bilbrook.protocol.sbe.gateway.StoredOutcomesDecoder;
@@ -57,8 +56,6 @@ final class IngressLink implements ConnectionHandler {
     void onTimestamp(IngressLink link, long marketTimeNs, long receiveTimeNs);
 
     void onEndpoints(List<Endpoint> endpoints, long receiveTimeNs);
-
-    void onStandbyAccepted(IngressLink link, long marketTimeNs, long receiveTimeNs);
 
     void onMove(IngressLink link);
 
@@ -99,9 +96,7 @@ final class IngressLink implements ConnectionHandler {
   private final StatusDecoder status =
       new StatusDecoder().wrap(statusBuffer, 0, StatusDecoder.BLOCK_LENGTH, SCHEMA_VERSION);
   private final StandbyAcceptedDecoder standbyAccepted = new StandbyAcceptedDecoder();
-  private final StandbyEchoEncoder standbyEcho =
-      new StandbyEchoEncoder()
-          .wrapAndApplyHeader(new ExpandableArrayBuffer(), 0, new MessageHeaderEncoder());
+
   private long statusReceiveTimeNs;
   private long replyTimeoutNs;
   private long silenceTimeoutNs;
@@ -227,12 +222,6 @@ final class IngressLink implements ConnectionHandler {
     connection.send(buffer, 0, standby.limit());
   }
 
-  /** Reports a timestamp of the standby link, with which the ingress tells a route from a clock. */
-  void sendStandbyEcho(long marketTimeNs, long receiveTimeNs) {
-    standbyEcho.marketTimeNs(marketTimeNs).receiveTimeNs(receiveTimeNs);
-    connection.send(standbyEcho.buffer(), 0, standbyEcho.limit());
-  }
-
   @Override
   public void onConnected(Connection connection) {
     isConnected = true;
@@ -290,7 +279,6 @@ final class IngressLink implements ConnectionHandler {
         int blockOffset = checkBlock(buffer, offset, length, blockLength);
         standbyAccepted.wrap(buffer, blockOffset, blockLength, SCHEMA_VERSION);
         listener.onTimestamp(this, standbyAccepted.marketTimeNs(), receiveTimeNs);
-        listener.onStandbyAccepted(this, standbyAccepted.marketTimeNs(), receiveTimeNs);
       }
       case UseStreamDecoder.TEMPLATE_ID -> listener.onStreamRequested(this, receiveTimeNs);
       case ReceiptDecoder.TEMPLATE_ID ->

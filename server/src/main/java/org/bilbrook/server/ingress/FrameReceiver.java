@@ -10,7 +10,6 @@ import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.sbe.gateway.OutcomeRequestDecoder;
-import org.bilbrook.protocol.sbe.gateway.StandbyEchoDecoder;
 import org.bilbrook.transport.DatagramHandler;
 import org.bilbrook.transport.DatagramSender;
 
@@ -71,11 +70,7 @@ final class FrameReceiver implements DatagramHandler {
         outcomeQueries.onRequest(session, buffer, offset, length, nowNs);
         return;
       }
-      if (templateId == StandbyEchoDecoder.TEMPLATE_ID) {
-        // Raw time in probes separates route changes from the clock, so the echo is ignored.
-        GatewayMessages.checkBlock(buffer, offset, length, StandbyEchoDecoder.BLOCK_LENGTH);
-        return;
-      }
+
       frame.decode(buffer, offset, length);
       if (session.canSkip) {
         sessions.switchStream(session, frame.firstGatewaySequence, nowNs);

@@ -203,6 +203,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     if (unavailableReason == null) {
       renewals.forwardRenewal(buffer, offset, length);
     }
+    budget.refundConnection(connection.getRemoteAddress(), clock.nanoTime());
     anonymousSinceNs.remove(connection);
     connection.close("the lease renewal was read");
   }

@@ -202,6 +202,20 @@ class SessionEndTest {
     assertEquals("orders end", describeFeed(0));
   }
 
+  @Test
+  void renewalsDoNotSpendConnectionBudgetOfTheirAddress() {
+    for (int number = 1; number <= 2 * ConnectionBudget.MAX_BURST_COUNT; number++) {
+      byte[] renewal =
+          new LeaseRenewal(5, 77, number).encode(LeaseRenewal.hashToken(OrderEntryFixture.TOKEN));
+      var gateway = new RawGateway(fixture);
+      gateway.sendMessage(ByteBuffer.wrap(renewal));
+      fixture.runUntil(gateway.connection::isClosed);
+      gateway.network.close();
+    }
+
+    assertTrue(new RawGateway(fixture).logOn(5).nextGatewaySequence > 0);
+  }
+
   @ParameterizedTest
   @CsvSource({"secret, 77, 1, ''", "secret, 77, 0, end", "secret, 78, 1, end", "wrong, 77, 1, end"})
   void renewsLeaseOnlyForNewAuthenticRenewalOfCurrentClient(
