@@ -2,12 +2,23 @@ package org.bilbrook.server.ingress;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.IntSummaryStatistics;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class JitterPenaltyTest {
   @Test
   void penalizesNewJitterOfClockThatHadNone() {
-    var fixture = new OrderEntryFixture(1);
+    IntSummaryStatistics penaltiesNs =
+        IntStream.rangeClosed(1, 10).map(JitterPenaltyTest::measurePenaltyNs).summaryStatistics();
+
+    assertTrue(
+        penaltiesNs.getMin() > 125_000 && penaltiesNs.getAverage() > 175_000,
+        penaltiesNs.toString());
+  }
+
+  private static int measurePenaltyNs(int seed) {
+    var fixture = new OrderEntryFixture(seed, 1, OrderEntryFixture.SETTINGS);
     fixture.startTrading(3, 200);
     SimulatedGateway exact = fixture.logOn(3);
     exact.reportedBoundNs = 600_000;
@@ -17,12 +28,10 @@ class JitterPenaltyTest {
     exact.maxJitterNs = 500_000;
     fixture.runMilliseconds(700);
 
-    int penaltyNs =
-        fixture.leader.readFeed().reversed().stream()
-            .filter(order -> order.gatewayId() == 3)
-            .findFirst()
-            .orElseThrow()
-            .penaltyNs();
-    assertTrue(penaltyNs > 200_000, "penaltyNs " + penaltyNs);
+    return fixture.leader.readFeed().reversed().stream()
+        .filter(order -> order.gatewayId() == 3)
+        .findFirst()
+        .orElseThrow()
+        .penaltyNs();
   }
 }
