@@ -20,7 +20,7 @@ the horizon, a timer at the worker, and another at the leader. Orders were still
 ## The gateway's choice of an ingress
 
 A worker guessed whether it was cut off, with a TCP probe and two timeouts, and closed its sessions if so. Now it only reports when the leader last heard from
-it, and the client's [selector](endpoint-selector.md) compares two reports. Wiring that in found five faults:
+it, and the client's [selector](endpoint-selector.md) compares two reports. Wiring that in found these faults:
 
 | Fault | Fix |
 |---|---|
@@ -28,6 +28,7 @@ it, and the client's [selector](endpoint-selector.md) compares two reports. Wiri
 | A gateway without a standby connection stayed at an isolated worker for 1.36 s, instead of under 400 ms | A repeated position starts the next attempt at once, and the leader keeps inviting an evicted gateway |
 | `Standby` took each token of the logon limit, so a throttled client never logged on | It also pays for the logon that follows |
 | Every first logon now follows a `Standby`, and a delayed one could have fenced a successor | It has its connection's time |
+| With the participants' 10 ms between two paths' transit times, a CPU shortage moved 20 gateways in 5 s | 200 ms for gateways |
 | The first dial's delay applied again after each attempt at a silent node | It applies once |
 
 ## Options that were not built

@@ -22,7 +22,6 @@ _IMPAIRED_PERIOD_NS = 30_000_000_000
 # Longer than an election, during which no server advances.
 _STALL_TIMEOUT_NS = 1_000_000_000
 _TRANSIT_SAMPLE_COUNT = 6
-_MAX_EXTRA_TRANSIT_NS = 10_000_000
 
 
 class ServerProgress(NamedTuple):
@@ -52,6 +51,8 @@ class SelectorSettings(NamedTuple):
     max_lag_ns: int
     # A request to return is ignored for this long after an activation.
     return_interval_ns: int
+    # A server is impaired if its path is lastingly slower by more.
+    max_extra_transit_ns: int
 
 
 class Actions(Protocol):
@@ -165,7 +166,7 @@ class _Link:
         self.transits_ns.append(now_ns - send_time_ns)
         self._last_send_time_ns, self._last_arrival_time_ns = send_time_ns, now_ns
 
-    def has_slower_path_than(self, other: "_Link") -> bool:
+    def has_slower_path_than(self, other: "_Link", max_extra_transit_ns: int) -> bool:
         """Every recent sample must be slower, so that neither a queue nor a clock step counts.
 
         The other path's jitter adds to the margin: a client that is short of CPU reads both late.
@@ -174,7 +175,7 @@ class _Link:
         if sample_count < _TRANSIT_SAMPLE_COUNT or other.is_silent:
             return False
         jitter_ns = max(other.transits_ns) - min(other.transits_ns)
-        return min(self.transits_ns) - max(other.transits_ns) > _MAX_EXTRA_TRANSIT_NS + jitter_ns
+        return min(self.transits_ns) - max(other.transits_ns) > max_extra_transit_ns + jitter_ns
 
     def record_progress(
         self, reported: ServerProgress, best: ServerProgress, max_lag_ns: int, now_ns: int
@@ -287,12 +288,13 @@ class EndpointSelector:
     def on_timestamp(self, endpoint: Endpoint, send_time_ns: int, now_ns: int) -> None:
         """A message that the server sent at the market time `send_time_ns` has arrived.
 
-        The active or preferred server is impaired if its path is lastingly 10 ms slower.
+        The active or preferred server is impaired if its path is lastingly slower.
         """
         if link := self._links.get(endpoint):
             link.record_transit(send_time_ns, now_ns)
             if (link is self._active or link.host is self._hosts[0]) and any(
-                map(link.has_slower_path_than, self._links.values())
+                link.has_slower_path_than(other, self._settings.max_extra_transit_ns)
+                for other in self._links.values()
             ):
                 self.on_impaired(endpoint, now_ns)
 

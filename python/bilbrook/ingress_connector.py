@@ -113,6 +113,7 @@ class IngressConnector:
             standby_delay_ns=random.randint(*_STANDBY_DELAY_RANGE_NS),
             max_lag_ns=_MAX_LAG_NS,
             return_interval_ns=0,
+            max_extra_transit_ns=200_000_000,
         )
         self._links: dict[Endpoint, IngressLink] = {}
         # The link of the latest session while that link is open, also if the session has ended.

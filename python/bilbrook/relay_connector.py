@@ -98,6 +98,7 @@ class RelayConnector:
             standby_delay_ns=random.randint(*_STANDBY_DELAY_RANGE_NS),
             max_lag_ns=500_000_000,
             return_interval_ns=10_000_000_000,
+            max_extra_transit_ns=10_000_000,
         )
         self._selector = EndpointSelector(credentials.relays, settings, self, read_loop_time_ns())
         self._timer = asyncio.get_running_loop().call_later(0, self._run_selector)

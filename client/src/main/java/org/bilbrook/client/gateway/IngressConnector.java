@@ -37,6 +37,9 @@ final class IngressConnector {
   /** The leader handles a failed or slow ingress sooner, and knows whether others have capacity. */
   private static final long MAX_LAG_NS = MILLISECONDS.toNanos(500);
 
+  /** On a host that is short of CPU, a session's messages wait longer than a standby's. */
+  private static final long MAX_EXTRA_TRANSIT_NS = MILLISECONDS.toNanos(200);
+
   /** Receives the events of the session. */
   interface Listener {
     void onStatus(StatusDecoder message, long receiveTimeNs);
@@ -110,7 +113,13 @@ final class IngressConnector {
     long standbyDelayNs = random.nextLong(MIN_STANDBY_DELAY_NS, 3 * MIN_STANDBY_DELAY_NS);
     var selectorSettings =
         new SelectorSettings(
-            "", firstDialDelay.toNanos(), DIAL_INTERVAL_NS, standbyDelayNs, MAX_LAG_NS, 0);
+            "",
+            firstDialDelay.toNanos(),
+            DIAL_INTERVAL_NS,
+            standbyDelayNs,
+            MAX_LAG_NS,
+            0,
+            MAX_EXTRA_TRANSIT_NS);
     selector =
         new EndpointSelector(settings.ingresses(), selectorSettings, new SelectorActions(), dueNs);
   }

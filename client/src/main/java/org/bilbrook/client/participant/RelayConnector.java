@@ -29,6 +29,7 @@ final class RelayConnector
   private static final long DIAL_INTERVAL_NS = MILLISECONDS.toNanos(250);
   private static final long MIN_STANDBY_DELAY_NS = MILLISECONDS.toNanos(500);
   private static final long MAX_LAG_NS = MILLISECONDS.toNanos(500);
+  private static final long MAX_EXTRA_TRANSIT_NS = 10_000_000;
   private static final long RETURN_INTERVAL_NS = SECONDS.toNanos(10);
 
   private final Credentials credentials;
@@ -84,7 +85,8 @@ final class RelayConnector
             DIAL_INTERVAL_NS,
             MIN_STANDBY_DELAY_NS + MIN_STANDBY_DELAY_NS * jitterPermille / 1000,
             MAX_LAG_NS,
-            RETURN_INTERVAL_NS);
+            RETURN_INTERVAL_NS,
+            MAX_EXTRA_TRANSIT_NS);
     selector = new EndpointSelector(credentials.relays(), selectorSettings, this, nextDeadlineNs);
   }
 

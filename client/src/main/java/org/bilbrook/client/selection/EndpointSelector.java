@@ -121,7 +121,8 @@ public final class EndpointSelector {
 
   /**
    * A message that the server sent at the market time {@code sendTimeNs} has arrived. The active or
-   * preferred server is impaired if its path is lastingly 10 ms slower than another's.
+   * preferred server is impaired if its path is lastingly {@code maxExtraTransitNs} slower than
+   * another's.
    */
   public void onTimestamp(Endpoint endpoint, long sendTimeNs, long nowNs) {
     Link link = findLink(endpoint);
@@ -130,7 +131,8 @@ public final class EndpointSelector {
     }
     link.recordTransit(sendTimeNs, nowNs);
     if ((link.equals(active) || link.host.equals(hosts.getPreferred()))
-        && links.stream().anyMatch(link::hasSlowerPathThan)) {
+        && links.stream()
+            .anyMatch(other -> link.hasSlowerPathThan(other, settings.maxExtraTransitNs()))) {
       onImpaired(endpoint, nowNs);
     }
   }

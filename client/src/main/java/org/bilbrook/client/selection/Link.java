@@ -1,6 +1,5 @@
 package org.bilbrook.client.selection;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.bilbrook.client.Endpoint;
@@ -22,7 +21,6 @@ final class Link {
   private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(1);
 
   private static final int TRANSIT_SAMPLE_COUNT = 6;
-  private static final long MAX_EXTRA_TRANSIT_NS = MILLISECONDS.toNanos(10);
 
   final Host host;
   final Endpoint endpoint;
@@ -91,7 +89,7 @@ final class Link {
    * Every recent sample must be slower, so that neither a queue nor a clock step counts. The other
    * path's jitter adds to the margin, since a client that is short of CPU reads both paths late.
    */
-  boolean hasSlowerPathThan(Link other) {
+  boolean hasSlowerPathThan(Link other, long maxExtraTransitNs) {
     if (Math.min(transitCount, other.transitCount) < TRANSIT_SAMPLE_COUNT || other.isSilent) {
       return false;
     }
@@ -103,7 +101,7 @@ final class Link {
       otherMinNs = Math.min(otherMinNs, other.transitsNs[index]);
       otherMaxNs = Math.max(otherMaxNs, other.transitsNs[index]);
     }
-    return minNs - otherMaxNs > MAX_EXTRA_TRANSIT_NS + otherMaxNs - otherMinNs;
+    return minNs - otherMaxNs > maxExtraTransitNs + otherMaxNs - otherMinNs;
   }
 
   /**

@@ -11,6 +11,7 @@ package org.bilbrook.client.selection;
  * @param maxLagNs a server is behind if it takes longer to reach the position of another, or to
  *     receive any of the client's outstanding frames
  * @param returnIntervalNs a request to return is ignored for this long after an activation
+ * @param maxExtraTransitNs a server is impaired if its path is lastingly slower by more
  */
 public record SelectorSettings(
     String spreadKey,
@@ -18,4 +19,5 @@ public record SelectorSettings(
     long dialIntervalNs,
     long standbyDelayNs,
     long maxLagNs,
-    long returnIntervalNs) {}
+    long returnIntervalNs,
+    long maxExtraTransitNs) {}

@@ -42,7 +42,8 @@ class EndpointSelectorTest {
                 settings.get("dialIntervalMs").asLong() * MILLISECOND_NS,
                 settings.get("standbyDelayMs").asLong() * MILLISECOND_NS,
                 settings.get("maxLagMs").asLong() * MILLISECOND_NS,
-                settings.get("returnIntervalMs").asLong() * MILLISECOND_NS),
+                settings.get("returnIntervalMs").asLong() * MILLISECOND_NS,
+                settings.get("maxExtraTransitMs").asLong() * MILLISECOND_NS),
             recorder,
             0);
     long dueNs = 0;
