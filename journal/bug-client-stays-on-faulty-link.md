@@ -13,5 +13,5 @@ The same fault of a relay is [fixed](endpoint-selector.md): `participantLeavesRe
 for a backlog only if several firms have it. Only the client can compare its links to two nodes, so the fix is to keep two connections and compare the progress that each reports,
 including the progress on the client's own frames.
 
-**Fix.** The [endpoint selector](endpoint-selector.md) does that. Progress alone did not find the throttled replies within 3 s, because their lag grows slowly; the
-comparison of transit times does. `LastingFaults` does not draw faults on the clients' links yet.
+**Fix.** The [endpoint selector](endpoint-selector.md) does that. Progress alone did not find the throttled replies within 3 s, because the reports themselves are throttled; the
+comparison of transit times does, with samples 100 ms apart by their arrival. `LastingFaults` does not draw faults on the clients' links yet.

@@ -28,6 +28,8 @@ _MIN_RECONNECT_TIMEOUT_S = 0.5
 _STANDBY_DELAY_RANGE_NS = (300_000_000, 900_000_000)
 # The leader handles a failed or slow ingress sooner, and knows whether others have capacity.
 _MAX_LAG_NS = 500_000_000
+# The selector compares the transit times of timestamps that arrive this far apart.
+_TIMESTAMP_INTERVAL_NS = 100_000_000
 
 
 class IngressLink:
@@ -49,8 +51,8 @@ class IngressLink:
         self.unreceived_sequence = 0
         # The last ServerStatus: the progress, and whether the ingress is draining.
         self.server_status: tuple[ServerProgress, bool] | None = None
-        # The market time and the arrival of the last Status, until the selector has had them.
-        self.timestamp_ns: tuple[int, int] | None = None
+        # The arrival of the last Status whose timestamp the selector has had.
+        self.timestamp_arrival_ns = 0
         self.is_silent = False
         # Whether the connection has a session or a pending logon.
         self.has_logon = False
@@ -63,7 +65,6 @@ class IngressLink:
         )
         self.sequence_limit, self.allowance_bytes = status.unpack_fields("41xqi")
         self.prober.record_timestamp(market_time_ns, status.receive_time_ns)
-        self.timestamp_ns = market_time_ns, status.receive_time_ns
         self.frame_interval_s = interval_ns / 1e9
         self.silence_timeout_s = self.session_timeout_s = timeout_ms / 1e3
 
@@ -212,6 +213,12 @@ class IngressConnector:
         match message.template_id:
             case messages.STATUS:
                 link.record_status(message)
+                if message.receive_time_ns - link.timestamp_arrival_ns >= _TIMESTAMP_INTERVAL_NS:
+                    link.timestamp_arrival_ns = message.receive_time_ns
+                    (market_time_ns,) = message.unpack_fields("q")
+                    self._selector.on_timestamp(
+                        link.endpoint, market_time_ns, message.receive_time_ns
+                    )
                 if has_session:
                     self._selector.on_frame_progress(
                         self._callbacks.get_unsent_sequence(),
@@ -221,9 +228,6 @@ class IngressConnector:
             case messages.SERVER_STATUS:
                 *progress, is_draining = message.unpack_fields("qqq?")
                 link.server_status = ServerProgress(*progress), is_draining
-                if link.timestamp_ns:
-                    self._selector.on_timestamp(link.endpoint, *link.timestamp_ns)
-                    link.timestamp_ns = None
                 self._report_status(link)
             case messages.STANDBY_ACCEPTED:
                 (market_time_ns,) = message.unpack_fields("q")

@@ -45,6 +45,8 @@ final class IngressLink implements ConnectionHandler {
   /** For a TCP connect, a logon's first reply and a standby's silence, after the first session. */
   static final long MIN_RECONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
+  private static final long TIMESTAMP_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
   private static final int SCHEMA_VERSION = MessageHeaderEncoder.SCHEMA_VERSION;
 
   /** Receives the events of a link. */
@@ -52,7 +54,7 @@ final class IngressLink implements ConnectionHandler {
     /** The report is in {@link IngressLink#getProgress}. */
     void onServerStatus(IngressLink link, long receiveTimeNs);
 
-    /** Passes the latest timestamp before each ServerStatus. */
+    /** Passes about ten timestamps in each second of arrival. */
     void onTimestamp(IngressLink link, long marketTimeNs, long receiveTimeNs);
 
     void onEndpoints(List<Endpoint> endpoints, long receiveTimeNs);
@@ -98,6 +100,7 @@ final class IngressLink implements ConnectionHandler {
   private final StandbyAcceptedDecoder standbyAccepted = new StandbyAcceptedDecoder();
 
   private long statusReceiveTimeNs;
+  private long timestampTimeNs;
   private long replyTimeoutNs;
   private long silenceTimeoutNs;
   private @Nullable ServerProgress progress;
@@ -124,7 +127,8 @@ final class IngressLink implements ConnectionHandler {
     this.replyTimeoutNs = replyTimeoutNs;
     silenceTimeoutNs = replyTimeoutNs;
     clock = network.getClock();
-    silence = new TimeoutClock(clock.nanoTime());
+    timestampTimeNs = clock.nanoTime();
+    silence = new TimeoutClock(timestampTimeNs);
     var address = InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
     connection = network.connect(address, settings.security().apply(endpoint), this);
     this.isPreferred = isPreferred;
@@ -331,9 +335,7 @@ final class IngressLink implements ConnectionHandler {
             .progress();
     progress = new ServerProgress(report.epoch(), report.term(), report.positionNs());
     isDraining = report.isDraining() != 0;
-    if (hasStatus) {
-      listener.onTimestamp(this, status.marketTimeNs(), statusReceiveTimeNs);
-    }
+
     listener.onServerStatus(this, receiveTimeNs);
   }
 
@@ -345,6 +347,10 @@ final class IngressLink implements ConnectionHandler {
     hasStatus = true;
     statusReceiveTimeNs = receiveTimeNs;
     silenceTimeoutNs = MILLISECONDS.toNanos(status.silenceTimeoutMs());
+    if (receiveTimeNs - timestampTimeNs >= TIMESTAMP_INTERVAL_NS) {
+      timestampTimeNs = receiveTimeNs;
+      listener.onTimestamp(this, status.marketTimeNs(), receiveTimeNs);
+    }
     listener.onStatus(this);
   }
 
