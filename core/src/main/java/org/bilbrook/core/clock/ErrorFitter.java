@@ -2,6 +2,7 @@ package org.bilbrook.core.clock;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingDouble;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,8 +13,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import org.apache.commons.math3.stat.StatUtils;
+import org.apache.commons.math3.distribution.NormalDistribution;
 
 /**
  * Splits every baseline into its worker's centre, its path group's skew, its own path's asymmetry
@@ -28,20 +30,28 @@ final class ErrorFitter {
    * What a fit presumes until the evidence says otherwise.
    *
    * @param classShares relative weights; only a clock with a tight report can be in the last class
+   * @param firmCount the weight of {@code classShares}, in firms
+   * @param distanceAllowance the part of a path's distance from its group that is ordinary scatter,
+   *     and so no further asymmetry, in variances of the group
    * @param pathRisk the probability that a group's paths are more uneven than presumed
    * @param sampleDeviationNs the error of a mean beyond its standard error, times its firm count
    * @param maxScatterNs up to this distance from a mean, a clock adds to the mean's standard error
    *     even if the clock has no weight in it
    */
   private record Prior(
-      List<Double> classShares, double pathRisk, double sampleDeviationNs, double maxScatterNs) {}
+      List<Double> classShares,
+      double firmCount,
+      double distanceAllowance,
+      double pathRisk,
+      double sampleDeviationNs,
+      double maxScatterNs) {}
 
   private static final Prior GOOD_CLOCKS =
-      new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 0.02, 12_000, 0);
+      new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 3, 0, 0.02, 12_000, 0);
   private static final Prior TYPICAL_CLOCKS =
-      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 0.5, 50_000, 50_000);
+      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 1, 2, 0.5, 50_000, 50_000);
 
-  /** The weight of the presumed shares, in firms. */
+  /** The weight of the presumption that no path has a hidden skew, in firms. */
   private static final double PRIOR_FIRM_COUNT = 3;
 
   /** How far polling delays move the probes of two workers with one market time apart. */
@@ -57,7 +67,15 @@ final class ErrorFitter {
   private static final double INITIAL_HIDDEN_SKEW_SHARE = 0.2;
   private static final double MAX_HIDDEN_SKEW_SHARE = 0.45;
 
+  // A published normal distribution matches the posterior at this quantile and its mirror image.
+  private static final double TAIL_PROBABILITY = 0.2;
+  private static final double TAIL_SCORE =
+      new NormalDistribution(null, 0, 1).inverseCumulativeProbability(1 - TAIL_PROBABILITY);
+
   private static final int ITERATION_COUNT = 30;
+
+  /** Shares converge slowly if paths vary more than clocks. See journal/calibration.md. */
+  private static final int REFINEMENT_COUNT = 500;
 
   private static final class Gateway {
     final ClockSummary summary;
@@ -109,21 +127,29 @@ final class ErrorFitter {
     /** Computes the posterior, if the centre and the skew together have {@code sharedVariance}. */
     void computePosterior(double sharedVariance, double[] shares, double[] skewShares) {
       model.computePosterior(
-          getBaselineNs() - centre.valueNs - skew.valueNs,
-          skew.valueNs,
-          pathVariance + sharedVariance,
-          shares,
-          skewShares);
+          getOffsetNs(), skew.valueNs, pathVariance + sharedVariance, shares, skewShares);
     }
 
     /**
      * Returns the variance of the normal distribution that resembles what the correction leaves.
+     * The centre and the skew were fitted to these clocks, so the prior must not shrink their
+     * error, of {@code sharedVariance}, a second time. It is added at one deviation on each side.
      */
-    double computeResidualVariance(double originNs) {
-      // One standard deviation on each side of a normal distribution's median.
-      double lowNs = model.findQuantileNs(0.16) - correctionNs - originNs;
-      double highNs = model.findQuantileNs(0.84) - correctionNs - originNs;
-      return (lowNs * lowNs + highNs * highNs) / 2;
+    double computeResidualVariance(
+        double sharedVariance, double originNs, double[] shares, double[] skewShares) {
+      double squareSum = 0;
+      for (int sign : new int[] {-1, 1}) {
+        double offsetNs = getOffsetNs() + sign * Math.sqrt(sharedVariance);
+        model.computePosterior(offsetNs, skew.valueNs, pathVariance, shares, skewShares);
+        for (double probability : new double[] {TAIL_PROBABILITY, 1 - TAIL_PROBABILITY}) {
+          squareSum += Numbers.square(model.findQuantileNs(probability) - correctionNs - originNs);
+        }
+      }
+      return squareSum / 4 / Numbers.square(TAIL_SCORE);
+    }
+
+    private double getOffsetNs() {
+      return getBaselineNs() - centre.valueNs - skew.valueNs;
     }
   }
 
@@ -157,10 +183,11 @@ final class ErrorFitter {
       for (ClockSummary summary : group.members()) {
         double delayNs = summary.path().halfRoundTripNs();
         double vote = 1.0 / gatewayCounts.getOrDefault(summary.path().firmId(), 1L);
+        double distanceVariance =
+            group.computeDistanceVariance(summary)
+                - prior.distanceAllowance * Math.min(groupVariance, Double.MAX_VALUE);
         double variance =
-            Math.min(
-                Math.max(groupVariance, group.computeDistanceVariance(summary)),
-                1 + 4 * delayNs * delayNs);
+            Math.min(Math.max(groupVariance, distanceVariance), 1 + 4 * delayNs * delayNs);
         var model = new ErrorModel(summary, delayNs - minDelayNs);
         gateways.add(new Gateway(summary, model, vote, variance, groupIndex));
       }
@@ -187,7 +214,8 @@ final class ErrorFitter {
     double[] skewShares = new double[ErrorModel.HIDDEN_SKEW_COUNT];
     Arrays.fill(skewShares, INITIAL_HIDDEN_SKEW_SHARE);
     var typical = new ErrorFitter(groups, referenceIds, TYPICAL_CLOCKS);
-    double[] classShares = typical.fitGateways(skewShares, true);
+    double[] classShares =
+        typical.refineClassShares(typical.fitGateways(skewShares, true), skewShares);
     // A fit that presumes good clocks would take a small market's wide clocks for hidden skews.
     var conservative = new ErrorFitter(groups, referenceIds, GOOD_CLOCKS);
     conservative.fitGateways(skewShares, false);
@@ -240,12 +268,11 @@ final class ErrorFitter {
    * skewShares}, the shares of hidden skews.
    */
   private double[] fitGateways(double[] skewShares, boolean isSkewFitted) {
-    double[] priorShares = prior.classShares.stream().mapToDouble(share -> share).toArray();
     startFromMedians();
     if (updateBiases()) {
       startFromMedians();
     }
-    double[] shares = priorShares;
+    double[] shares = prior.classShares.stream().mapToDouble(share -> share).toArray();
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       for (Gateway each : gateways) {
         each.computePosterior(each.centre.variance + each.skew.variance, shares, skewShares);
@@ -253,7 +280,7 @@ final class ErrorFitter {
       if (isSkewFitted) {
         Arrays.setAll(skewShares, this::computeHiddenSkewShare);
       }
-      shares = computeClassShares(priorShares);
+      shares = fitClassShares(shares, 1);
       updateCentres();
       if (iteration == ITERATION_COUNT / 3) {
         // The centres are now more precise than the medians.
@@ -262,6 +289,12 @@ final class ErrorFitter {
       groups.forEach(this::updateSkew);
     }
     return shares;
+  }
+
+  /** Returns the converged shares of the classes of clock, under the fitted centres and skews. */
+  private double[] refineClassShares(double[] shares, double[] skewShares) {
+    gateways.forEach(each -> each.computePosterior(0, shares, skewShares));
+    return fitClassShares(shares, REFINEMENT_COUNT);
   }
 
   /**
@@ -284,22 +317,34 @@ final class ErrorFitter {
     for (int index = 0; index < errorsNs.length; index++) {
       Gateway each = gateways.get(index);
       each.correctionNs = errorsNs[index] - each.bias.valueNs();
+      each.computePosterior(0, shares, skewShares);
     }
     double originNs =
         findMedian(origin, each -> each.model.findQuantileNs(0.5) - each.correctionNs).valueNs;
+    Map<Integer, Double> workerPrecisions = sumPrecisions(each -> each.summary.path().workerId());
+    Map<Integer, Double> groupPrecisions = sumPrecisions(each -> each.groupIndex);
     double originVariance = 0;
     double[] variances = new double[errorsNs.length];
     for (int index = 0; index < variances.length; index++) {
       Gateway each = gateways.get(index);
-      // An error that all centres share changes no pair's order, nor does one within a worker.
+      // The error of a single worker's centre changes no pair's order.
       double centreVariance =
-          (1 - 1.0 / workers.size())
-              * Math.min(each.centre.variance, getTimeVariance(List.of(each)));
-      each.computePosterior(centreVariance + each.skew.variance, shares, skewShares);
-      variances[index] = each.computeResidualVariance(originNs) + each.bias.variance();
+          workers.size() == 1
+              ? 0
+              : Math.min(
+                  1 / workerPrecisions.getOrDefault(each.summary.path().workerId(), 0.0),
+                  getTimeVariance(List.of(each)));
+      double skewVariance =
+          Math.min(
+              each.skew.variance,
+              1 / groupPrecisions.getOrDefault(each.groupIndex, 0.0)
+                  + 1 / groupPrecisions.getOrDefault(0, 0.0));
+      variances[index] =
+          each.computeResidualVariance(centreVariance + skewVariance, originNs, shares, skewShares)
+              + each.bias.variance();
       if (each.groupIndex == origin.get(0).groupIndex) {
-        each.computePosterior(centreVariance, shares, skewShares);
-        double ownVariance = each.computeResidualVariance(originNs);
+        double ownVariance =
+            each.computeResidualVariance(centreVariance, originNs, shares, skewShares);
         originVariance += (variances[index] - ownVariance) / origin.size();
         variances[index] = ownVariance;
       }
@@ -310,6 +355,14 @@ final class ErrorFitter {
       }
     }
     return variances;
+  }
+
+  /** Returns the precision of the mean offset of the gateways with each key. */
+  private Map<Integer, Double> sumPrecisions(Function<Gateway, Integer> getKey) {
+    return gateways.stream()
+        .collect(
+            groupingBy(
+                getKey, summingDouble(each -> each.vote / each.model.computeOffsetVariance())));
   }
 
   /** Median polish, which no minority of wild baselines can mislead. */
@@ -367,16 +420,13 @@ final class ErrorFitter {
     return referenceIds.contains(gateway.summary.gatewayId());
   }
 
-  private double[] computeClassShares(double[] priorShares) {
-    double[] counts = new double[ErrorModel.CLASS_COUNT];
-    for (int index = 0; index < counts.length; index++) {
-      counts[index] = PRIOR_FIRM_COUNT * priorShares[index];
-      for (Gateway gateway : gateways) {
-        counts[index] += gateway.vote * gateway.model.getClassProbability(index);
-      }
-    }
-    double totalCount = StatUtils.sum(counts);
-    return Arrays.stream(counts).map(count -> count / totalCount).toArray();
+  private double[] fitClassShares(double[] shares, int iterationCount) {
+    return ClassShares.fitShares(
+        gateways.stream().map(each -> each.model).toList(),
+        gateways.stream().mapToDouble(each -> each.vote).toArray(),
+        prior.classShares.stream().mapToDouble(share -> prior.firmCount * share).toArray(),
+        shares,
+        iterationCount);
   }
 
   /**

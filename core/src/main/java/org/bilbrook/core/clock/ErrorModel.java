@@ -60,6 +60,7 @@ final class ErrorModel {
   private final double[] weights = new double[MAX_COMPONENT_COUNT];
   private final double[] meansNs = new double[MAX_COMPONENT_COUNT];
   private final double[] deviationsNs = new double[MAX_COMPONENT_COUNT];
+  private final double[] offsetVariances = new double[MAX_COMPONENT_COUNT];
   private final double[] skewShares = new double[HIDDEN_SKEW_COUNT];
   private int componentCount;
   private double offsetNs;
@@ -144,6 +145,15 @@ final class ErrorModel {
     return precisionSum / weightSum;
   }
 
+  /** Returns the geometric mean of the offset's variance, which no rare component dominates. */
+  double computeOffsetVariance() {
+    double logSum = 0;
+    for (int index = 0; index < componentCount; index++) {
+      logSum += weights[index] * Math.log(offsetVariances[index]);
+    }
+    return Math.exp(logSum / weightSum);
+  }
+
   double findQuantileNs(double probability) {
     double highNs = 2 * (Math.abs(offsetNs) + Math.abs(path.shiftNs())) + 1e6;
     double lowNs = -highNs;
@@ -194,6 +204,7 @@ final class ErrorModel {
     double weight = probability * Math.exp(-squaredScore / 2) / Math.sqrt(variance);
     weights[componentCount] = weight;
     meansNs[componentCount] = errorNs;
+    offsetVariances[componentCount] = variance;
     deviationsNs[componentCount++] = Math.sqrt(clockVariance / variance * asymmetryVariance);
     weightSum += weight;
     precisionSum += meanNs == 0 ? weight / variance : 0;
