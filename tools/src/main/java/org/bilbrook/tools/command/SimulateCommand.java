@@ -102,7 +102,7 @@ final class SimulateCommand implements Callable<Integer> {
         model.modelCount(),
         model.maxThreshold(),
         model.maxBuildMs(),
-        formatNumber(model.calibrationError(), 3));
+        formatNumber(model.calibration().computeError(), 3));
     System.out.printf(
         "Healthy gateways: bound ratio p50 %.2f, p99 %.2f;"
             + " %d reported-bound inversions; %d false flags%n",

@@ -144,14 +144,15 @@ final class SweepCommand implements Callable<Integer> {
             Locale.ROOT, ", baseline %+5.1f", 100 * (result.accuracy() - baselineAccuracy));
     System.out.printf(
         Locale.ROOT,
-        "%-26s accuracy %.1f%% (raw %+5.1f%s), gain %5.2f, calibration %.3f, degraded win ratios"
-            + " %s, bound %.0f us, %d outside it, %d false flags%s%n",
+        "%-26s accuracy %.1f%% (raw %+5.1f%s), gain %5.2f, calibration %.3f (pooled %s),"
+            + " degraded win ratios %s, bound %.0f us, %d outside it, %d false flags%s%n",
         result.kind() + ":",
         100 * result.accuracy(),
         100 * (result.accuracy() - result.rawAccuracy()),
         baselineFile == null ? "" : baselineText,
         result.computeGain(),
         result.calibrationError(),
+        result.pooledCalibration(),
         SimulateCommand.formatInterval(result.degradedWinRatios()),
         result.medianBoundUs(),
         result.outOfBoundCount(),

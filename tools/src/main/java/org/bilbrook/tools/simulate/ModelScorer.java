@@ -18,19 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class ModelScorer {
   private static final int PAIRS_PER_WINDOW = 2000;
   private static final long MAX_PAIR_GAP_NS = 500_000;
-  private static final int BIN_COUNT = 10;
-  private static final int MIN_BIN_PAIR_COUNT = 1000;
   private static final double RATIO_SCALE = 1000;
 
   private final ClockLearner learner;
   private final ServiceRule service;
   private final GatewayHealth health;
   private final RandomGenerator random;
-  private final long[] pairCounts = new long[BIN_COUNT];
-
-  /** Per bin, the sum of published probability minus outcome. */
-  private final double[] errorSums = new double[BIN_COUNT];
-
+  private final Calibration calibration = new Calibration();
   private final Histogram boundRatios = new Histogram(3);
   private final Histogram declaredBoundsNs = new Histogram(3);
   private final InversionCounter reportedBoundInversions = new InversionCounter();
@@ -92,11 +86,7 @@ final class ModelScorer {
         modelCount,
         maxThreshold,
         learner.getMaxBuildDurationNs() / 1e6,
-        IntStream.range(0, BIN_COUNT)
-            .filter(bin -> pairCounts[bin] >= MIN_BIN_PAIR_COUNT)
-            .mapToDouble(bin -> Math.abs(errorSums[bin]) / pairCounts[bin])
-            .max()
-            .orElse(Double.NaN),
+        calibration,
         confidentPairCount,
         wrongConfidentPairCount,
         boundRatios.getValueAtPercentile(50) / RATIO_SCALE,
@@ -154,9 +144,8 @@ final class ModelScorer {
       return;
     }
     double probability = computeProbabilityFirst(window, model, rankA, rankB);
-    int outcome = window.trueTimesNs.getLong(indexA) < window.trueTimesNs.getLong(indexB) ? 1 : 0;
-    addOutcome(probability, outcome);
-    addOutcome(1 - probability, 1 - outcome);
+    calibration.addPair(
+        probability, window.trueTimesNs.getLong(indexA) < window.trueTimesNs.getLong(indexB));
   }
 
   private void scoreRaces(OrderWindow window, Model model, List<int[]> races) {
@@ -186,11 +175,5 @@ final class ModelScorer {
         service.getSortKeyNs(rankA),
         model.getEntry(window.gatewayIds.getInt(service.getIndex(rankB))),
         service.getSortKeyNs(rankB));
-  }
-
-  private void addOutcome(double probability, int outcome) {
-    int bin = Math.min(BIN_COUNT - 1, (int) (probability * BIN_COUNT));
-    pairCounts[bin]++;
-    errorSums[bin] += probability - outcome;
   }
 }

@@ -56,7 +56,7 @@ public record SimulationReport(
       int modelCount,
       double maxThreshold,
       double maxBuildMs,
-      double calibrationError,
+      Calibration calibration,
       long confidentPairCount,
       long wrongConfidentPairCount,
       double boundRatioP50,

@@ -14,6 +14,9 @@ import org.bilbrook.tools.simulate.SimulationReport.RuleResult;
 /**
  * The service's fairness in one kind of market. Counts are totals over the seeds, the win ratios
  * are the extremes, and the other figures are means; {@link SimulationReport} describes them.
+ *
+ * @param pooledCalibration the pairs of all markets together, in which the errors that a few
+ *     gateways have by chance average out
  */
 public record SweepResult(
     Market.Kind kind,
@@ -21,6 +24,7 @@ public record SweepResult(
     double rawAccuracy,
     double referenceAccuracy,
     double calibrationError,
+    Calibration pooledCalibration,
     Interval degradedWinRatios,
     double medianBoundUs,
     long confidentPairCount,
@@ -53,12 +57,15 @@ public record SweepResult(
             .parallel()
             .mapToObj(i -> ScenarioSimulation.runWithoutBaselines(kind.drawMarket(firstSeed + i)))
             .toList();
+    var pooledCalibration = new Calibration();
+    reports.forEach(each -> pooledCalibration.addPairs(each.model().calibration()));
     return new SweepResult(
         kind,
         computeMean(reports, each -> getService(each).accuracy()),
         computeMean(reports, each -> each.getRule(ScenarioSimulation.RAW_RULE).accuracy()),
         computeMean(reports, each -> each.getRule(ScenarioSimulation.REFERENCE_RULE).accuracy()),
-        computeMean(reports, each -> each.model().calibrationError()),
+        computeMean(reports, each -> each.model().calibration().computeError()),
+        pooledCalibration,
         new Interval(
             streamValues(reports, each -> getService(each).degradedWinRatios().min())
                 .min()

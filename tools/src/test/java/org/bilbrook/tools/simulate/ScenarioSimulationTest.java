@@ -59,7 +59,7 @@ class ScenarioSimulationTest {
 
     RuleResult service = report.getRule(SERVICE_RULE);
     assertTrue(report.computeGain(service) > 1.1, report.toString());
-    assertTrue(report.model().calibrationError() < 0.05, report.model().toString());
+    assertTrue(report.model().calibration().computeError() < 0.05, report.model().toString());
     assertTrue(report.model().maxThreshold() < 0.6);
     assertEquals(0, report.model().outOfBoundCount());
     assertEquals(0, report.model().falseFlagCount());

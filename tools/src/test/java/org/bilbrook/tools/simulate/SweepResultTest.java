@@ -43,6 +43,7 @@ class SweepResultTest {
             0.7,
             0.9,
             calibrationError,
+            new Calibration(),
             new Interval(minWinRatio, maxWinRatio),
             100,
             0,
