@@ -181,14 +181,14 @@ Clocks over 100 µs wrong at the end, in 60 random markets each. The path is 1.5
 Most of what remains has a path that is uneven by over half the movement, or a slew without raw time under queues of 1 ms or more. Both are [limits](../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path).
 The last row is the cost: its two clocks send the probes of a repair. `sweep --case '*' --markets 1 --seed 3001` gave the same output before and after.
 
-## Still open
+## The peers' common shift
 
-A model found three cases in the sweep of 9,000 markets. They occur with and without the last fix, and have been seen only in simulation:
+A model found three cases in the sweep of 9,000 markets. In two, a distant clock's baseline was compared with what its peers had shown *before* their common step, and the difference passed for its path's asymmetry.
+It was then miscorrected by the whole step, 500 µs, for good. So was any distant clock that logged on after a common step.
 
-| Case | Expected failure in `CommonMovementTest` |
-|---|---|
-| The peers' repair against the direction of a step in a new baseline is added to it. The clock is flagged, and miscorrected by the repair | `oppositeRepairOfPeersDoesNotEnlargeStep` |
-| After a distant clock's baseline has settled, the peers' repair counts as its own shift. An exact clock stays healthy, and is miscorrected by the repair | `repairOfPeersAfterSettledBaselineLeavesNoCorrection` |
+**Fix.** The fit compares a baseline with the peers' present time if the clock has not shifted with them, and agrees with that time within a third of their shift.
+A clock that stayed behind on a path that is uneven by just that much is [the limit](../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path).
+In `CommonMovementTest`, `oppositeRepairOfPeersDoesNotEnlargeStep`, `repairOfPeersAfterSettledBaselineLeavesNoCorrection` and `clockThatLogsOnAfterCommonStepHasTheSameCorrection` failed before.
 
 [The filter](clock-filter.md) fixed the third, corrections that alternated after staggered steps, and steps under long queues or in the first eight probes.
 The 48 markets with one to three reversed steps were not traced, nor rerun after the last fix. Most have several steps or jumps within seconds.

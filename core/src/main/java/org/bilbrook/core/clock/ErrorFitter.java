@@ -91,6 +91,9 @@ final class ErrorFitter {
     ZoneBias.Estimate bias = ZoneBias.Estimate.NONE;
     double falseShiftNs;
 
+    /** The firms' common shift if the baseline agrees with them only since that, and else 0. */
+    double consensusShiftNs;
+
     /** The correction that will apply, less {@link #bias}. */
     double correctionNs;
 
@@ -107,9 +110,9 @@ final class ErrorFitter {
       return summary.path().halfRoundTripNs();
     }
 
-    /** Returns the baseline less the bias of the zone's time source. */
+    /** Returns the baseline less the zone's time source's bias and {@link #consensusShiftNs}. */
     double getBaselineNs() {
-      return summary.path().baselineNs() - bias.valueNs();
+      return summary.path().baselineNs() - bias.valueNs() - consensusShiftNs;
     }
 
     /**
@@ -119,9 +122,26 @@ final class ErrorFitter {
     boolean isErrorExcluded(double errorNs, MarketOffset marketOffset, long commonShiftNs) {
       PathEvidence path = summary.path();
       double offsetNs =
-          path.baselineNs() + path.commonOffsetNs() - marketOffset.offsetNs() + commonShiftNs;
+          path.baselineNs()
+              - consensusShiftNs
+              + path.commonOffsetNs()
+              - marketOffset.offsetNs()
+              + commonShiftNs;
       double radiusNs = getDelayNs() + path.marketBoundNs() + marketOffset.getBoundMarginNs();
       return Math.abs(offsetNs) <= radiusNs && Math.abs(offsetNs - errorNs) > radiusNs;
+    }
+
+    /**
+     * A clock that has not shifted with the firms may have had their present time all along, or
+     * have logged on with it. Otherwise its path would be uneven by just the size of their shift.
+     */
+    void selectConsensus(double commonShiftNs) {
+      double shiftNs = summary.path().shiftNs();
+      double distanceNs = getBaselineNs() - centre.valueNs - skew.valueNs - commonShiftNs;
+      if (Math.abs(shiftNs) < Math.abs(shiftNs - commonShiftNs)
+          && Math.abs(distanceNs) < Math.abs(commonShiftNs) / 3) {
+        consensusShiftNs = commonShiftNs;
+      }
     }
 
     /** Computes the posterior, if the centre and the skew together have {@code sharedVariance}. */
@@ -215,10 +235,10 @@ final class ErrorFitter {
     Arrays.fill(skewShares, INITIAL_HIDDEN_SKEW_SHARE);
     var typical = new ErrorFitter(groups, referenceIds, TYPICAL_CLOCKS);
     double[] classShares =
-        typical.refineClassShares(typical.fitGateways(skewShares, true), skewShares);
+        typical.refineClassShares(typical.fitGateways(skewShares, true, commonShiftNs), skewShares);
     // A fit that presumes good clocks would take a small market's wide clocks for hidden skews.
     var conservative = new ErrorFitter(groups, referenceIds, GOOD_CLOCKS);
-    conservative.fitGateways(skewShares, false);
+    conservative.fitGateways(skewShares, false, commonShiftNs);
     conservative.workers.forEach(
         each -> findFalseShift(each, marketOffset.offsetNs(), commonShiftNs));
     double[] errorsNs =
@@ -241,7 +261,7 @@ final class ErrorFitter {
           gateway.summary.gatewayId(),
           new MarketFit.Estimate(
               gateway.summary.path().baselineId(),
-              Math.round(errorsNs[index] - gateway.falseShiftNs),
+              Math.round(errorsNs[index] + gateway.consensusShiftNs - gateway.falseShiftNs),
               (int) Math.sqrt(variances[index])));
     }
     return estimates;
@@ -267,8 +287,12 @@ final class ErrorFitter {
    * Returns the shares of the classes of clock. With {@code isSkewFitted}, also updates {@code
    * skewShares}, the shares of hidden skews.
    */
-  private double[] fitGateways(double[] skewShares, boolean isSkewFitted) {
+  private double[] fitGateways(double[] skewShares, boolean isSkewFitted, long commonShiftNs) {
     startFromMedians();
+    if (commonShiftNs != 0) {
+      gateways.forEach(each -> each.selectConsensus(commonShiftNs));
+      startFromMedians();
+    }
     if (updateBiases()) {
       startFromMedians();
     }

@@ -3,7 +3,6 @@ package org.bilbrook.core.clock;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Set;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,7 +76,6 @@ class CommonMovementTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void oppositeRepairOfPeersDoesNotEnlargeStep() {
     addRepairedPeers(500, 6.5, MIN_DURATION_S);
 
@@ -85,11 +83,21 @@ class CommonMovementTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-step-lost-in-new-baseline.md")
   void repairOfPeersAfterSettledBaselineLeavesNoCorrection() {
     addRepairedPeers(-500, 10, MIN_DURATION_S);
 
     assertFinalState(addDistantGateway(0), ClockStatus.HEALTHY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {-500, 500})
+  void clockThatLogsOnAfterCommonStepHasTheSameCorrection(double stepUs) {
+    for (int index = 0; index < 5; index++) {
+      market.addGateway(0, 0, 20, 30).offsetUs = timeS -> timeS < 3 ? 0 : stepUs;
+    }
+    market.runFor(6);
+
+    assertFinalState(market.addGateway(0, stepUs, 20, 1_500), ClockStatus.HEALTHY);
   }
 
   @ParameterizedTest
