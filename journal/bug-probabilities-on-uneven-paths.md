@@ -22,7 +22,7 @@ those probes is therefore wrong in each one. [A skew at the usual round trip](bu
 Racing orders are close in true time, so the same gap between two published times is weaker evidence for them than for other orders. The service does not know which orders race, and
 publishes one probability for both.
 
-**Test.** `KnownClockIssuesTest.publishedDistributionCoversErrorOnUnevenPath`, an expected failure.
+**Test.** Two expected failures in `AvoidableCalibrationErrorTest`. The earlier test, of one skew within its report, asked for an answer that the probes do not hold.
 
 ## With the filter
 
@@ -40,5 +40,9 @@ publishes one probability for both.
 
 The last column also applies the 7 µs to references. These priors were fitted to simulated reports, which are 1.3 times a clock's worst error.
 
-**Still open.** A biased zone without reports has the probes of a skewed one, and the model cannot publish an error that a group shares.
-Clocks within 4 µs behind asymmetries of 19 µs look almost like clocks within 10 µs, so their distributions are too wide.
+## What remains
+
+[The attribution](calibration.md) separates sampling noise and [a limit in principle](../docs/concepts/limits.md#probabilities-of-errors-that-probes-hide) from this bug.
+The service still recognizes accurate clocks on uneven paths later than the ideal estimator, above all with few gateways, or beside a few clocks that are far out.
+Its prior has a weight of two firms on clocks of 20 µs, its likelihood takes the paths' variance as known, and it publishes one normal for a mixture.
+Skews of 15 to 500 µs at an equal round trip also leave 0.10 to 0.16 of overconfidence, although tight reports reveal some of them.

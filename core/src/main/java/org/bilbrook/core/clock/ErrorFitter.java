@@ -31,8 +31,6 @@ final class ErrorFitter {
    *
    * @param classShares relative weights; only a clock with a tight report can be in the last class
    * @param firmCount the weight of {@code classShares}, in firms
-   * @param distanceAllowance the part of a path's distance from its group that is ordinary scatter,
-   *     and so no further asymmetry, in variances of the group
    * @param pathRisk the probability that a group's paths are more uneven than presumed
    * @param sampleDeviationNs the error of a mean beyond its standard error, times its firm count
    * @param maxScatterNs up to this distance from a mean, a clock adds to the mean's standard error
@@ -41,15 +39,14 @@ final class ErrorFitter {
   private record Prior(
       List<Double> classShares,
       double firmCount,
-      double distanceAllowance,
       double pathRisk,
       double sampleDeviationNs,
       double maxScatterNs) {}
 
   private static final Prior GOOD_CLOCKS =
-      new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 3, 0, 0.02, 12_000, 0);
+      new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 3, 0.02, 12_000, 0);
   private static final Prior TYPICAL_CLOCKS =
-      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 1, 2, 0.5, 50_000, 50_000);
+      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 2, 0.5, 50_000, 50_000);
 
   /** The weight of the presumption that no path has a hidden skew, in firms. */
   private static final double PRIOR_FIRM_COUNT = 3;
@@ -67,10 +64,10 @@ final class ErrorFitter {
   private static final double INITIAL_HIDDEN_SKEW_SHARE = 0.2;
   private static final double MAX_HIDDEN_SKEW_SHARE = 0.45;
 
-  // A published normal distribution matches the posterior at this quantile and its mirror image.
-  private static final double TAIL_PROBABILITY = 0.2;
-  private static final double TAIL_SCORE =
-      new NormalDistribution(null, 0, 1).inverseCumulativeProbability(1 - TAIL_PROBABILITY);
+  // A published normal distribution matches the posterior's quantiles at these probabilities.
+  private static final double[] MATCHED_PROBABILITIES = {0.2, 0.8};
+  private static final double MATCHED_SCORE =
+      new NormalDistribution(null, 0, 1).inverseCumulativeProbability(MATCHED_PROBABILITIES[1]);
 
   private static final int ITERATION_COUNT = 30;
 
@@ -154,18 +151,25 @@ final class ErrorFitter {
      * Returns the variance of the normal distribution that resembles what the correction leaves.
      * The centre and the skew were fitted to these clocks, so the prior must not shrink their
      * error, of {@code sharedVariance}, a second time. It is added at one deviation on each side.
+     *
+     * @param noiseVariance the rest of the skew's variance, which counts as the path's
      */
     double computeResidualVariance(
-        double sharedVariance, double originNs, double[] shares, double[] skewShares) {
+        double sharedVariance,
+        double noiseVariance,
+        double originNs,
+        double[] shares,
+        double[] skewShares) {
       double squareSum = 0;
       for (int sign : new int[] {-1, 1}) {
         double offsetNs = getOffsetNs() + sign * Math.sqrt(sharedVariance);
-        model.computePosterior(offsetNs, skew.valueNs, pathVariance, shares, skewShares);
-        for (double probability : new double[] {TAIL_PROBABILITY, 1 - TAIL_PROBABILITY}) {
+        model.computePosterior(
+            offsetNs, skew.valueNs, pathVariance + noiseVariance, shares, skewShares);
+        for (double probability : MATCHED_PROBABILITIES) {
           squareSum += Numbers.square(model.findQuantileNs(probability) - correctionNs - originNs);
         }
       }
-      return squareSum / 4 / Numbers.square(TAIL_SCORE);
+      return squareSum / 4 / Numbers.square(MATCHED_SCORE);
     }
 
     private double getOffsetNs() {
@@ -203,11 +207,10 @@ final class ErrorFitter {
       for (ClockSummary summary : group.members()) {
         double delayNs = summary.path().halfRoundTripNs();
         double vote = 1.0 / gatewayCounts.getOrDefault(summary.path().firmId(), 1L);
-        double distanceVariance =
-            group.computeDistanceVariance(summary)
-                - prior.distanceAllowance * Math.min(groupVariance, Double.MAX_VALUE);
         double variance =
-            Math.min(Math.max(groupVariance, distanceVariance), 1 + 4 * delayNs * delayNs);
+            Math.min(
+                Math.max(groupVariance, group.computeDistanceVariance(summary)),
+                1 + 4 * delayNs * delayNs);
         var model = new ErrorModel(summary, delayNs - minDelayNs);
         gateways.add(new Gateway(summary, model, vote, variance, groupIndex));
       }
@@ -290,7 +293,7 @@ final class ErrorFitter {
   private double[] fitGateways(double[] skewShares, boolean isSkewFitted, long commonShiftNs) {
     startFromMedians();
     if (commonShiftNs != 0) {
-      gateways.forEach(each -> each.selectConsensus(commonShiftNs));
+      gateways.forEach(each -> each.selectConsensus((double) commonShiftNs));
       startFromMedians();
     }
     if (updateBiases()) {
@@ -317,7 +320,7 @@ final class ErrorFitter {
 
   /** Returns the converged shares of the classes of clock, under the fitted centres and skews. */
   private double[] refineClassShares(double[] shares, double[] skewShares) {
-    gateways.forEach(each -> each.computePosterior(0, shares, skewShares));
+    gateways.forEach(each -> each.computePosterior(each.skew.variance, shares, skewShares));
     return fitClassShares(shares, REFINEMENT_COUNT);
   }
 
@@ -341,7 +344,7 @@ final class ErrorFitter {
     for (int index = 0; index < errorsNs.length; index++) {
       Gateway each = gateways.get(index);
       each.correctionNs = errorsNs[index] - each.bias.valueNs();
-      each.computePosterior(0, shares, skewShares);
+      each.computePosterior(each.skew.variance, shares, skewShares);
     }
     double originNs =
         findMedian(origin, each -> each.model.findQuantileNs(0.5) - each.correctionNs).valueNs;
@@ -351,24 +354,27 @@ final class ErrorFitter {
     double[] variances = new double[errorsNs.length];
     for (int index = 0; index < variances.length; index++) {
       Gateway each = gateways.get(index);
-      // The error of a single worker's centre changes no pair's order.
+      // An error that all centres share changes no pair's order, nor does one within a worker.
       double centreVariance =
-          workers.size() == 1
-              ? 0
-              : Math.min(
-                  1 / workerPrecisions.getOrDefault(each.summary.path().workerId(), 0.0),
-                  getTimeVariance(List.of(each)));
+          Math.min(
+              1 / workerPrecisions.getOrDefault(each.summary.path().workerId(), 0.0),
+              (1 - 1.0 / workers.size()) * getTimeVariance(List.of(each)));
       double skewVariance =
           Math.min(
               each.skew.variance,
               1 / groupPrecisions.getOrDefault(each.groupIndex, 0.0)
                   + 1 / groupPrecisions.getOrDefault(0, 0.0));
       variances[index] =
-          each.computeResidualVariance(centreVariance + skewVariance, originNs, shares, skewShares)
+          each.computeResidualVariance(
+                  centreVariance + skewVariance,
+                  each.skew.variance - skewVariance,
+                  originNs,
+                  shares,
+                  skewShares)
               + each.bias.variance();
       if (each.groupIndex == origin.get(0).groupIndex) {
         double ownVariance =
-            each.computeResidualVariance(centreVariance, originNs, shares, skewShares);
+            each.computeResidualVariance(centreVariance, 0, originNs, shares, skewShares);
         originVariance += (variances[index] - ownVariance) / origin.size();
         variances[index] = ownVariance;
       }
@@ -386,7 +392,9 @@ final class ErrorFitter {
     return gateways.stream()
         .collect(
             groupingBy(
-                getKey, summingDouble(each -> each.vote / each.model.computeOffsetVariance())));
+                getKey,
+                summingDouble(
+                    each -> each.vote / each.model.computeOffsetVariance(each.skew.variance))));
   }
 
   /** Median polish, which no minority of wild baselines can mislead. */

@@ -145,11 +145,14 @@ final class ErrorModel {
     return precisionSum / weightSum;
   }
 
-  /** Returns the geometric mean of the offset's variance, which no rare component dominates. */
-  double computeOffsetVariance() {
+  /**
+   * Returns the geometric mean of the offset's variance less {@code excludedVariance}, a part of
+   * the path's variance, which no rare component dominates.
+   */
+  double computeOffsetVariance(double excludedVariance) {
     double logSum = 0;
     for (int index = 0; index < componentCount; index++) {
-      logSum += weights[index] * Math.log(offsetVariances[index]);
+      logSum += weights[index] * Math.log(Math.max(1, offsetVariances[index] - excludedVariance));
     }
     return Math.exp(logSum / weightSum);
   }

@@ -5,10 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import org.bilbrook.core.ordering.ModelBuilder;
-import org.bilbrook.core.ordering.PreparedModel;
-import org.bilbrook.protocol.GatewayModel;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -76,23 +72,6 @@ class KnownClockIssuesTest {
     assertTrue(gateway.maxResidualUs <= 45, "residual " + gateway.maxResidualUs);
   }
 
-  @Test
-  @ExpectedFailure("journal/bug-probabilities-on-uneven-paths.md")
-  void publishedDistributionCoversErrorOnUnevenPath() {
-    for (int index = 0; index < 48; index++) {
-      market.addGateway(0, index - 24, 45, 245);
-    }
-    gateway.uplinkUs = timeS -> 270;
-    gateway.downlinkUs = timeS -> 220;
-    runWarmUp();
-    GatewayModel entry = buildEntry();
-
-    long residualNs = -gateway.estimator.getErrorNs() - entry.getShapeOffsetNs();
-    assertTrue(
-        entry.getKnotNs(1) <= residualNs && residualNs <= entry.getKnotNs(31),
-        "residual " + residualNs);
-  }
-
   /** The probes are those of a clock that drifts with market time, among right peers. */
   @Test
   void goodClockIsOrderedWithPeersThatDriftTogether() {
@@ -121,15 +100,5 @@ class KnownClockIssuesTest {
       each.downlinkQueueingUs = timeS -> 1_000;
     }
     market.runFor(4);
-  }
-
-  private GatewayModel buildEntry() {
-    List<ClockSummary> summaries =
-        market.gateways.stream().map(each -> each.estimator.createSummary()).toList();
-    return new ModelBuilder()
-        .buildModel(PreparedModel.createInitial(), summaries)
-        .orElseThrow()
-        .getModel()
-        .getEntry(gateway.gatewayId);
   }
 }

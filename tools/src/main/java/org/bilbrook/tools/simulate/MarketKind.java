@@ -33,8 +33,8 @@ public record MarketKind(
     WIDE(0, 50),
     OUTLIERS(0.9, 300);
 
-    private final double accurateShare;
-    private final int maxOffsetUs;
+    final double accurateShare;
+    final int maxOffsetUs;
 
     Clocks(double accurateShare, int maxOffsetUs) {
       this.accurateShare = accurateShare;
@@ -54,6 +54,8 @@ public record MarketKind(
       this.margin = margin;
     }
   }
+
+  static final int ACCURATE_OFFSET_US = 5;
 
   private static final double SKEWED_SHARE = 0.25;
   private static final int MIN_DELAY_US = 50;
@@ -152,7 +154,7 @@ public record MarketKind(
 
   private String formatGroups(double share, int uplinkUs, int downlinkUs) {
     double accurateShare = share * clocks.accurateShare;
-    return formatGroup(accurateShare, 5, ACCURATE_NOISE, uplinkUs, downlinkUs)
+    return formatGroup(accurateShare, ACCURATE_OFFSET_US, ACCURATE_NOISE, uplinkUs, downlinkUs)
         + formatGroup(share - accurateShare, clocks.maxOffsetUs, OTHER_NOISE, uplinkUs, downlinkUs);
   }
 

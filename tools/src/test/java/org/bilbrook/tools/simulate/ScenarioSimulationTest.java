@@ -172,6 +172,49 @@ class ScenarioSimulationTest {
     assertEquals(Set.of(), result.findMisses(0), result.toString());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "4, WIDE, TIGHT, 0, 0, 1500, 16",
+    "10, MIXED, NONE, 40, 30, 1500, 16",
+    "100, ACCURATE, NONE, 70, 0, 0, 3"
+  })
+  void probabilitiesAreCalibratedOverMarkets(
+      int gatewayCount,
+      MarketKind.Clocks clocks,
+      MarketKind.Bounds bounds,
+      int spanUs,
+      int skewUs,
+      int linkSpanUs,
+      int marketCount) {
+    var kind = new MarketKind(gatewayCount, clocks, bounds, spanUs, skewUs, false, linkSpanUs);
+
+    SweepResult result = SweepResult.simulateKind(kind, 0, marketCount);
+
+    assertTrue(result.pooledCalibration().computeError() <= 0.08, result.toString());
+  }
+
+  /** The bounds of a limit in principle; see docs/concepts/limits.md. */
+  @ParameterizedTest
+  @CsvSource({"ACCURATE, 0.35", "WIDE, 0.1"})
+  void pathsThatHideClocksCauseBoundedError(MarketKind.Clocks clocks, double maxError) {
+    var kind = new MarketKind(30, clocks, MarketKind.Bounds.NONE, 1000, 0, false, 0);
+
+    SweepResult result = SweepResult.simulateKind(kind, 0, 5);
+
+    assertAccurate(result);
+    assertTrue(result.calibrationError() <= maxError, result.toString());
+  }
+
+  @Test
+  void hiddenBiasOfZoneCausesBoundedOverconfidence() {
+    ClockCase zoneBias = ClockCase.findCases("zone-bias-no-report").getFirst();
+
+    SweepResult result = SweepResult.simulateKind(zoneBias, 11, 3);
+
+    assertTrue(result.calibrationError() <= 0.2, result.toString());
+    assertEquals(0, result.outOfBoundCount());
+  }
+
   /** A reduced form of the {@code sweep} command. */
   @ParameterizedTest
   @CsvSource({
@@ -220,6 +263,7 @@ class ScenarioSimulationTest {
   private static void assertAccurate(SweepResult result) {
     assertTrue(
         Set.of(SweepResult.Limit.CALIBRATION).containsAll(result.findMisses(0)), result.toString());
+    assertTrue(result.pooledCalibration().computeOverconfidence() <= 0.08, result.toString());
   }
 
   private static SimulationReport runScenario(String jitterUs, String events) {

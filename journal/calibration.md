@@ -1,0 +1,40 @@
+# Which calibration error is avoidable
+
+## Problem
+
+Random markets had a median calibration error of 0.10 and a worst of 0.35, against targets of 0.04 and 0.08.
+
+## Attribution
+
+The summaries and true errors of about 1,300 simulated markets (`sweep --kinds 60`, seeds 7 and 8) were refitted offline, and scored analytically.
+
+| Part | Measurement | Result |
+|---|---|---|
+| Few gateways | Errors drawn from the published distributions themselves (seed 7) | Median 0.063, and 0.09 to 0.16 with four gateways. 20 of 60 kinds exceed 0.08, so no estimator meets the targets market by market. `sweep` now also pools a kind's markets |
+| Equal probes | `IdealEstimator`, which knows the paths' distribution and the simulator's four kinds of clock | Pooled, at a span of 1,000 µs: 0.23 too cautious for accurate clocks, and 0.10 to 0.12 too confident for wide ones. At 100 µs: at most 0.10 |
+| The model | The rest | See [the open bug](bug-probabilities-on-uneven-paths.md) |
+
+## Options
+
+Offline, on the 119 tuning kinds:
+
+| Option | Mean error of a market | Mean pooled error | Kinds over 0.08, pooled | Of those, overconfident |
+|---|---|---|---|---|
+| Before | 0.121 | 0.108 | 54 | 17 |
+| The error of a fitted centre or skew is not shrunk by the prior again | 0.119 | 0.105 | 43 | 8 |
+| And the normal matches the 20% quantile instead of the 16% one | 0.119 | 0.103 | 41 | 7 |
+| And a prior of one firm instead of three, and less asymmetry from a path's distance | 0.114 | 0.097 | 39 | 7 |
+| And converged class shares | 0.111 | 0.093 | 38 | 7 |
+| Instead of the last two, averaging over 768 hypotheses about the clocks | 0.113 | 0.097 | 42 | 10 |
+
+**Chosen:** the first two changes and converged shares, with a prior of two firms. With one, noise in the paths' variance decides the shares:
+`uneven-200-no-report` rose from 0.053 to 0.082, although `vms-ptp-no-report` fell from 0.154 to 0.073. The smaller asymmetry made both worse.
+
+## What failed
+
+- **Averaging over hypotheses** (two classes of clock, constant or proportional to the reports, and an uncertain path variance) was expected to remove most of the error.
+  Its priors moved error between accurate and wide clocks, and it needed 150 more lines.
+- **Publishing the posterior's shape** instead of a normal lowered that prototype's mean pooled error from 0.104 to 0.101, and its overconfident kinds from 13 to 8 of 60. It needs a new summary format.
+- **Publishing part of a zone's skew as possible bias** left `zone-bias-no-report` at 0.15 to 0.19, and raised markets with a true skew from 0.05 to 0.26.
+- **Adding a skew's whole variance outside the prior** gave three accurate clocks a deviation of 30 µs. Only the part that the fitted classes explain is added so.
+- Even markets are 0.05 too cautious, because the fit allows 1 µs of asymmetry, 1.5 µs between workers and a skew of the remote zone. The simulator has none of these, but real hosts can, so they stay.

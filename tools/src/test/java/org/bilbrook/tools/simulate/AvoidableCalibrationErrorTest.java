@@ -1,0 +1,46 @@
+package org.bilbrook.tools.simulate;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares the service's pooled calibration error with that of {@link IdealEstimator}. A prior can
+ * move error from one {@link MarketKind.Clocks} to another, so the mean over all of them counts.
+ */
+class AvoidableCalibrationErrorTest {
+  private static final double MAX_AVOIDABLE_ERROR = 0.04;
+
+  @Test
+  void largeMarketOnSlightlyUnevenPathsIsNearlyIdeal() {
+    assertNearlyIdeal(100, 40, 2);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-probabilities-on-uneven-paths.md")
+  void smallMarketOnUnevenPathsIsNearlyIdeal() {
+    assertNearlyIdeal(30, 100, 5);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bug-probabilities-on-uneven-paths.md")
+  void largeMarketOnVeryUnevenPathsIsNearlyIdeal() {
+    assertNearlyIdeal(100, 200, 3);
+  }
+
+  private static void assertNearlyIdeal(int gatewayCount, int spanUs, int marketCount) {
+    List<String> descriptions = new ArrayList<>();
+    double excessSum = 0;
+    for (MarketKind.Clocks clocks : MarketKind.Clocks.values()) {
+      var kind = new MarketKind(gatewayCount, clocks, MarketKind.Bounds.NONE, spanUs, 0, false, 0);
+      Calibration service = SweepResult.simulateKind(kind, 0, marketCount).pooledCalibration();
+      Calibration ideal = IdealEstimator.simulateKind(kind);
+      excessSum += service.computeError() - ideal.computeError();
+      descriptions.add(clocks + ": service " + service + "; ideal " + ideal);
+    }
+    assertTrue(excessSum / descriptions.size() <= MAX_AVOIDABLE_ERROR, descriptions.toString());
+  }
+}
