@@ -313,7 +313,7 @@ final class ErrorFitter {
         // The centres are now more precise than the medians.
         updateBiases();
       }
-      groups.forEach(this::updateSkew);
+      updateSkews();
     }
     return shares;
   }
@@ -521,11 +521,24 @@ final class ErrorFitter {
     return Numbers.square(WORKER_DEVIATION_NS + worker.get(0).summary.path().marketBoundNs() / 2);
   }
 
-  private void updateSkew(List<Gateway> group) {
-    // In both fits, a few clocks with equal errors must not pass for accurate ones behind a skew.
-    Mean mean =
-        computeMean(
-            group, each -> each.getBaselineNs() - each.centre.valueNs, TYPICAL_CLOCKS.maxScatterNs);
+  private void updateSkews() {
+    if (!groups.isEmpty()) {
+      Mean reference =
+          computeDistanceFromCentres(gateways.stream().filter(it -> it.groupIndex == 0).toList());
+      groups.forEach(group -> updateSkew(group, reference));
+    }
+  }
+
+  /** In both fits, a few clocks with equal errors must not pass for accurate ones behind a skew. */
+  private Mean computeDistanceFromCentres(List<Gateway> group) {
+    return computeMean(
+        group, each -> each.getBaselineNs() - each.centre.valueNs, TYPICAL_CLOCKS.maxScatterNs);
+  }
+
+  private void updateSkew(List<Gateway> group, Mean reference) {
+    Mean own = computeDistanceFromCentres(group);
+    // The reference group's clocks have a mean error too, which the centres have absorbed.
+    Mean mean = new Mean(own.valueNs - reference.valueNs, own.variance + reference.variance);
     // A skew is at most about the difference from the reference group's half round trip.
     double skewVariance =
         Numbers.square(computeMean(group, Gateway::getDelayNs, 0).valueNs - referenceDelayNs);
