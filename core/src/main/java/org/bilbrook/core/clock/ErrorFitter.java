@@ -150,7 +150,7 @@ final class ErrorFitter {
     /**
      * Returns the variance of the normal distribution that resembles what the correction leaves.
      * The centre and the skew were fitted to these clocks, so the prior must not shrink their
-     * error, of {@code sharedVariance}, a second time. It is added at one deviation on each side.
+     * error, of {@code sharedVariance}, a second time. It moves the offset to each side instead.
      *
      * @param noiseVariance the rest of the skew's variance, which counts as the path's
      */
@@ -162,7 +162,7 @@ final class ErrorFitter {
         double[] skewShares) {
       double squareSum = 0;
       for (int sign : new int[] {-1, 1}) {
-        double offsetNs = getOffsetNs() + sign * Math.sqrt(sharedVariance);
+        double offsetNs = getOffsetNs() + sign * MATCHED_SCORE * Math.sqrt(sharedVariance);
         model.computePosterior(
             offsetNs, skew.valueNs, pathVariance + noiseVariance, shares, skewShares);
         for (double probability : MATCHED_PROBABILITIES) {
