@@ -9,8 +9,6 @@ final class FeedHistory {
   /** Value of {@link #getNextBatchNumber} until a relay has located the start. */
   static final long NOT_LOCATED = 0;
 
-  private final BatchDecryptor decryptor;
-
   /** {@link ParticipantSettings#LIVE_END} only until the first {@link #onLocated}. */
   private long startSequence;
 
@@ -25,8 +23,7 @@ final class FeedHistory {
   private long modelVersion;
   private @Nullable PublishedModel model;
 
-  FeedHistory(ParticipantSettings settings, BatchDecryptor decryptor) {
-    this.decryptor = decryptor;
+  FeedHistory(ParticipantSettings settings) {
     startSequence = settings.startSequence();
     nextSequence = startSequence;
     FeedPosition position = settings.startPosition();
@@ -113,7 +110,7 @@ final class FeedHistory {
   void adoptModel(BatchView batch) {
     if (batch.hasModel()) {
       modelVersion = batch.getBatchNumber();
-      model = decryptor.internModel(batch);
+      model = new PublishedModel(batch);
     }
   }
 

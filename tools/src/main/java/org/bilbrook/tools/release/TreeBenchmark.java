@@ -233,7 +233,6 @@ public final class TreeBenchmark {
 
   private void startParticipants(int threadIndex, int threadCount, X509Certificate caCertificate) {
     var network = new NioNetwork();
-    var decryptor = new BatchDecryptor();
     DeliveryTimes.Recorder recorder = times.addRecorder();
     FeedListener listener =
         delivery -> {
@@ -258,7 +257,11 @@ public final class TreeBenchmark {
               cluster.getRelayEndpoints(id));
       own.add(
           new ParticipantClient(
-              credentials, ParticipantSettings.createDefault(), network, decryptor, listener));
+              credentials,
+              ParticipantSettings.createDefault(),
+              network,
+              new BatchDecryptor(),
+              listener));
     }
     clients.addAll(own);
     threads.startThread(
