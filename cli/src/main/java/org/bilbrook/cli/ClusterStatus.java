@@ -17,7 +17,7 @@ import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.replica.HaltCause;
+import org.bilbrook.server.replica.state.HaltCause;
 import org.jspecify.annotations.Nullable;
 
 /**

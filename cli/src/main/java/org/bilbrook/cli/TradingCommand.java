@@ -6,8 +6,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.bilbrook.server.node.admin.AdminClient;
-import org.bilbrook.server.replica.HaltCause;
 import org.bilbrook.server.replica.HaltCommands;
+import org.bilbrook.server.replica.state.HaltCause;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -5,7 +5,14 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.bilbrook.server.replica.merge.OrderMerger;
 import org.bilbrook.server.replica.outcome.OutcomeIndex;
+import org.bilbrook.server.replica.session.LeaderSessions;
+import org.bilbrook.server.replica.state.ClockHistories;
+import org.bilbrook.server.replica.state.ControlWriter;
+import org.bilbrook.server.replica.state.LeadershipIdentity;
+import org.bilbrook.server.replica.state.ReplicatedState;
+import org.bilbrook.server.replica.state.SegmentContext;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a leadership's log entries: the batch, the outcomes and the control records. */

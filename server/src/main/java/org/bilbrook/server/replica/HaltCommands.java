@@ -2,6 +2,8 @@ package org.bilbrook.server.replica;
 
 import java.util.concurrent.TimeUnit;
 import org.bilbrook.server.node.NodeContext;
+import org.bilbrook.server.replica.metrics.SequencerCounters;
+import org.bilbrook.server.replica.state.HaltCause;
 import org.jspecify.annotations.Nullable;
 
 /** The admin commands that halt and resume trading. */

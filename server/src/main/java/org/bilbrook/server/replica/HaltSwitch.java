@@ -2,6 +2,11 @@ package org.bilbrook.server.replica;
 
 import java.util.concurrent.CompletableFuture;
 import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.server.replica.state.ControlWriter;
+import org.bilbrook.server.replica.state.HaltCause;
+import org.bilbrook.server.replica.state.ReplicatedState;
+import org.bilbrook.server.replica.state.RestorePoint;
+import org.bilbrook.server.replica.state.TradingDecision;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

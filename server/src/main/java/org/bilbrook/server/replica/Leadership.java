@@ -10,6 +10,19 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.replica.merge.ModelUpdater;
+import org.bilbrook.server.replica.merge.OrderMerger;
+import org.bilbrook.server.replica.merge.PublishableModel;
+import org.bilbrook.server.replica.metrics.SequencerCounters;
+import org.bilbrook.server.replica.session.IngressMeter;
+import org.bilbrook.server.replica.session.LeaderSessions;
+import org.bilbrook.server.replica.session.OutcomeDispatcher;
+import org.bilbrook.server.replica.session.Source;
+import org.bilbrook.server.replica.session.SourceLink;
+import org.bilbrook.server.replica.session.SourceManager;
+import org.bilbrook.server.replica.state.ClockHistories;
+import org.bilbrook.server.replica.state.LeadershipIdentity;
+import org.bilbrook.server.replica.state.ReplicatedState;
 import org.bilbrook.transport.TimeoutClock;
 
 /**

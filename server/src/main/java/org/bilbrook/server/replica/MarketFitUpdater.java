@@ -7,6 +7,7 @@ import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.MarketFit;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.admin.RegistryCodec;
+import org.bilbrook.server.replica.state.ReplicatedState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -4,7 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.NanoClock;
-import org.bilbrook.server.replica.StageTimer.Stage;
+import org.bilbrook.server.replica.metrics.StageTimer;
+import org.bilbrook.server.replica.metrics.StageTimer.Stage;
 
 /**
  * Follows a leadership's entries from proposal through commit to release, times those stages, and

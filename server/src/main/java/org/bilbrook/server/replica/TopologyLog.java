@@ -10,6 +10,8 @@ import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.node.topology.TopologyCodec;
+import org.bilbrook.server.replica.session.SourceLink;
+import org.bilbrook.server.replica.state.ControlWriter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,4 +1,4 @@
 /**
- * The replicated state machine, and the leader's merge of the ingresses' fragments into batches.
+ * A replica's sequencer, and the leadership that connects its state, sessions, merge and outcomes.
  */
 package org.bilbrook.server.replica;

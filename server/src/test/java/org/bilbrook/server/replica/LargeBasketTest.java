@@ -15,6 +15,7 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.server.replica.ScriptedSource.OrderId;
 import org.bilbrook.server.replica.SequencerFixture.FeedRecord;
+import org.bilbrook.server.replica.merge.PendingTimes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -11,6 +11,7 @@ import org.bilbrook.log.storage.Snapshot;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.server.replica.state.ReplicatedState;
 import org.bilbrook.transport.ParserFuzzer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -11,6 +11,7 @@ import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.PathEvidence;
 import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.protocol.Model;
+import org.bilbrook.server.replica.merge.ModelUpdater;
 import org.junit.jupiter.api.Test;
 
 /** The work of preparing a model is quadratic in the number of its entries. */

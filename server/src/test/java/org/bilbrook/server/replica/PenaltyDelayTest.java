@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.PathEvidence;
+import org.bilbrook.server.replica.merge.ModelUpdater;
 import org.junit.jupiter.api.Test;
 
 class PenaltyDelayTest {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.Lineage.Span;
+import org.bilbrook.server.replica.state.RollbackDetector;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -7,6 +7,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.KnownError;
+import org.bilbrook.server.replica.state.ReplicatedState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

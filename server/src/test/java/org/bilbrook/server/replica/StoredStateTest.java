@@ -25,6 +25,10 @@ import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.replica.state.ReplicatedState;
+import org.bilbrook.server.replica.state.RestorePoint;
+import org.bilbrook.server.replica.state.RollbackDetector;
+import org.bilbrook.server.replica.state.TradingDecision;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 

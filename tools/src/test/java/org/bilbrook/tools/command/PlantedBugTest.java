@@ -40,7 +40,7 @@ class PlantedBugTest {
   @Test
   void reportsLateOrderUnderWideBoundAndReplayBeforeRelease() throws Exception {
     var mutator = new ClassMutator(classDirectory);
-    for (String className : List.of(INGRESS + "OrderAdmission", REPLICA + "RunScanner")) {
+    for (String className : List.of(INGRESS + "OrderAdmission", REPLICA + "merge.RunScanner")) {
       mutator.mutateValue(
           className, "findRefusalReason", "WINDOW_CLOSED", code -> code.pop().aconst_null());
     }

@@ -1,0 +1,253 @@
+package org.bilbrook.server.replica.merge;
+
+import org.agrona.MutableDirectBuffer;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's list of one gateway's runs that lack outcomes, in gateway sequence. The orders'
+ * times are sorted apart from them, in {@link PendingTimes}, and each sorted time takes the head
+ * order. That keeps the gateway's sequence without making it late.
+ *
+ * <p>If each time is within {@code b} of its order's true time, and true times follow the sequence,
+ * then the k-th smallest time is within {@code b} of the k-th true time. The bound of a reassigned
+ * time is therefore the largest bound among the runs that still have an order or a time pending.
+ */
+final class GatewayQueue {
+  private final int gatewayId;
+  private @Nullable Run firstRun;
+  private @Nullable Run lastRun;
+  private long nextInputSequence;
+  private long nextOutcomeSequence;
+  private long confirmedSequence;
+
+  /** Includes the confirmations of earlier clients, which must not be logged. */
+  private long maxConfirmedSequence;
+
+  private long maximaScanNumber;
+  private int maxBoundNs;
+  private int maxPayloadLength;
+  private int declaredBoundNs;
+  private int firstIndexOffset;
+  private int takenCount;
+
+  /** Whether the merger lists this queue as having outcomes for the next entry. */
+  boolean isListed;
+
+  GatewayQueue(int gatewayId, long nextGatewaySequence) {
+    this.gatewayId = gatewayId;
+    nextInputSequence = nextGatewaySequence;
+    nextOutcomeSequence = nextGatewaySequence;
+  }
+
+  int getGatewayId() {
+    return gatewayId;
+  }
+
+  /** Returns the gateway sequence number of the first order that has not been queued. */
+  long getNextInputSequence() {
+    return nextInputSequence;
+  }
+
+  /** Returns the gateway sequence number of the first order whose outcome is in no entry. */
+  long getNextOutcomeSequence() {
+    return nextOutcomeSequence;
+  }
+
+  /** Returns the number of orders, with or without an outcome, after the last confirmed one. */
+  long getUnconfirmedCount() {
+    return nextInputSequence - 1 - maxConfirmedSequence;
+  }
+
+  long getConfirmedSequence() {
+    return confirmedSequence;
+  }
+
+  int getMaxPayloadLength() {
+    return maxPayloadLength;
+  }
+
+  @Nullable Run getFirstRun() {
+    return firstRun;
+  }
+
+  boolean isEmpty() {
+    return firstRun == null;
+  }
+
+  /** Returns whether refusals are at the head, and so need not wait for any order. */
+  boolean hasDueRefusals() {
+    return firstRun != null && firstRun.refusalReason != null;
+  }
+
+  void confirmOutcomes(long gatewaySequence) {
+    confirmedSequence = Math.max(confirmedSequence, gatewaySequence);
+    maxConfirmedSequence = Math.max(maxConfirmedSequence, gatewaySequence);
+  }
+
+  void clearConfirmation() {
+    confirmedSequence = 0;
+  }
+
+  void addRun(Run run) {
+    if (lastRun == null) {
+      firstRun = run;
+    } else {
+      lastRun.next = run;
+    }
+    lastRun = run;
+    nextInputSequence += run.undecidedCount;
+    includeInMaxima(run);
+  }
+
+  /**
+   * Adds refusals to the last run if that holds refusals of the same source, and returns whether it
+   * did.
+   *
+   * @param isOverloaded merges refusals even if their reasons differ, as {@code OVERLOADED}, or if
+   *     their rate limits differ, without a limit
+   */
+  boolean tryExtendRefusals(
+      int count,
+      RefusalReason reason,
+      long maxOrdersPerSecond,
+      int firmGatewayCount,
+      FragmentProgress progress,
+      boolean isOverloaded) {
+    Run last = lastRun;
+    if (last == null
+        || last.refusalReason == null
+        || !progress.equals(last.progress)
+        || last.undecidedCount > Integer.MAX_VALUE - count) {
+      return false;
+    }
+    if (last.refusalReason != reason
+        || last.maxOrdersPerSecond != maxOrdersPerSecond
+        || last.firmGatewayCount != firmGatewayCount) {
+      if (!isOverloaded) {
+        return false;
+      }
+      last.refusalReason = last.refusalReason == reason ? reason : RefusalReason.OVERLOADED;
+      last.maxOrdersPerSecond = 0;
+      last.firmGatewayCount = 0;
+    }
+    last.undecidedCount += count;
+    nextInputSequence += count;
+    return true;
+  }
+
+  /** Discards every order without an outcome. */
+  void clear() {
+    for (; firstRun != null; firstRun = firstRun.next) {
+      firstRun.isFinished = true;
+    }
+    lastRun = null;
+    nextInputSequence = nextOutcomeSequence;
+  }
+
+  /** Forgets the maxima once in each scan, which then includes every unfinished run again. */
+  void resetMaxima(long scanNumber) {
+    if (maximaScanNumber != scanNumber) {
+      maximaScanNumber = scanNumber;
+      maxBoundNs = 0;
+      maxPayloadLength = 0;
+    }
+  }
+
+  void includeInMaxima(Run run) {
+    maxBoundNs = Math.max(maxBoundNs, run.boundNs);
+    maxPayloadLength = Math.max(maxPayloadLength, run.maxPayloadLength);
+  }
+
+  /**
+   * Prepares for a batch, and returns how many of its records are this gateway's.
+   *
+   * @param movementNs how far the ordering may move this gateway's times
+   * @param indexOffset where this gateway's part of the batch indexes starts
+   */
+  int startBatch(BatchAssembler assembler, long movementNs, int indexOffset) {
+    // BoundLimits keeps the sum within an int.
+    declaredBoundNs = Math.toIntExact(maxBoundNs + movementNs);
+    firstIndexOffset = indexOffset;
+    takenCount = assembler.startGroup(gatewayId, indexOffset, declaredBoundNs);
+    return takenCount;
+  }
+
+  /** Acknowledges this batch's records as results, which have no bound. */
+  void clearDeclaredBound() {
+    declaredBoundNs = 0;
+  }
+
+  /**
+   * Writes outcome blocks for the taken orders, and for the refusals that no queued order precedes.
+   *
+   * @param refusalLimit the offset beyond which refusals that no taken order follows are deferred
+   * @return the offset after the last block
+   */
+  int writeOutcomes(
+      MutableDirectBuffer buffer,
+      int offset,
+      long baseSequence,
+      short[] batchIndexes,
+      int refusalLimit) {
+    int limit = offset;
+    int acknowledgedCount = 0;
+    for (; firstRun != null; firstRun = firstRun.next) {
+      Run run = firstRun;
+      RefusalReason reason = run.refusalReason;
+      if (reason == null) {
+        acknowledgedCount += run.undecidedCount - run.queuedCount;
+        run.undecidedCount = run.queuedCount;
+      } else if (acknowledgedCount < takenCount || limit < refusalLimit) {
+        limit +=
+            writeAcknowledgements(buffer, limit, baseSequence, batchIndexes, acknowledgedCount);
+        acknowledgedCount = 0;
+        int blockLength =
+            OutcomeBlock.writeRefusals(
+                buffer,
+                limit,
+                gatewayId,
+                nextOutcomeSequence,
+                run.undecidedCount,
+                confirmedSequence,
+                reason);
+        OutcomeBlock.writeRateLimit(buffer, limit, run.maxOrdersPerSecond, run.firmGatewayCount);
+        limit += blockLength;
+        nextOutcomeSequence += run.undecidedCount;
+        run.undecidedCount = 0;
+      }
+      if (run.undecidedCount > 0) {
+        break;
+      }
+    }
+    if (firstRun == null) {
+      lastRun = null;
+    }
+    return limit
+        + writeAcknowledgements(buffer, limit, baseSequence, batchIndexes, acknowledgedCount);
+  }
+
+  private int writeAcknowledgements(
+      MutableDirectBuffer buffer, int offset, long baseSequence, short[] batchIndexes, int count) {
+    if (count == 0) {
+      return 0;
+    }
+    int length =
+        OutcomeBlock.writeAcknowledgements(
+            buffer,
+            offset,
+            gatewayId,
+            nextOutcomeSequence,
+            count,
+            confirmedSequence,
+            baseSequence,
+            declaredBoundNs,
+            batchIndexes,
+            firstIndexOffset);
+    nextOutcomeSequence += count;
+    firstIndexOffset += count;
+    takenCount -= count;
+    return length;
+  }
+}

@@ -1,0 +1,479 @@
+package org.bilbrook.server.replica.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.Executor;
+import java.util.function.IntToLongFunction;
+import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntArrayQueue;
+import org.bilbrook.core.ordering.BatchOrderer;
+import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OrderRecord;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RunKind;
+import org.bilbrook.server.replica.state.ControlWriter;
+
+/**
+ * Merges the runs of all sources into batches and outcomes. It lives for one leadership, and
+ * allocates nothing per order.
+ */
+public final class OrderMerger {
+  private static final byte[] NO_MODEL = new byte[0];
+  private static final int MAX_RESULT_COUNT = 4096;
+  private static final int MAX_SESSION_END_COUNT = 256;
+  private static final int MAX_RESULT_BYTES = 192 * 1024;
+  private static final int MAX_TRAILING_REFUSAL_BYTES = 128 * 1024;
+  private static final int MAX_BACKLOG_ORDER_COUNT = PendingTimes.MAX_SELECTED_COUNT;
+  private static final int MAX_BACKLOG_RUN_COUNT = 16 * 1024;
+  private static final int MAX_HELD_ORDER_COUNT = 1024 * 1024;
+  private static final int MAX_HELD_RUN_COUNT = 128 * 1024;
+  private static final int MAX_HELD_BYTES = 48 * 1024 * 1024;
+
+  /** With more runs than this, neighbouring refusals merge even if their reasons differ. */
+  private static final int MAX_DISTINCT_RUN_COUNT = 8192;
+
+  private final GatewayQueue[] queues = new GatewayQueue[Limits.MAX_GATEWAY_COUNT];
+  private final int[] movementsNs = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
+  private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
+  private final IntArrayQueue endedGatewayIds = new IntArrayQueue(-1);
+  private final BitSet unloggedConfirmationGatewayIds = new BitSet();
+  private final RunBuffer runs = new RunBuffer();
+  private final PayloadLengthReader payloadLengths = new PayloadLengthReader(queues, runs);
+  private final RunScanner scanner = new RunScanner();
+  private final ConcurrentOrderer orderer;
+  private final BatchAssembler assembler = new BatchAssembler();
+  private final BatchWriter batch = new BatchWriter();
+  private final PendingTimes times;
+  private PreparedModel model;
+  private byte[] unpublishedModel = NO_MODEL;
+  private long modelVersion;
+  private long scanNumber;
+  private int maxPayloadLength;
+  private int listedCount;
+  private int orderCount;
+  private int recordCount;
+  private int sessionEndCount;
+
+  /**
+   * Creates a merger that continues the log.
+   *
+   * @param committedGatewaySequences each gateway's first sequence number without a logged outcome
+   * @param seedSource draws the tie seeds, which firms must not be able to predict
+   */
+  public OrderMerger(
+      long horizonNs,
+      IntToLongFunction committedGatewaySequences,
+      PublishableModel model,
+      RandomGenerator seedSource,
+      Executor orderingExecutor) {
+    orderer = new ConcurrentOrderer(orderingExecutor);
+    this.times = new PendingTimes(horizonNs, payloadLengths, seedSource);
+    // Created together, so that they are neighbours in memory.
+    Arrays.setAll(queues, id -> new GatewayQueue(id, committedGatewaySequences.applyAsLong(id)));
+    this.model = model.prepared();
+    setModel(model);
+  }
+
+  /** Orders the rest of the tie at the horizon by the seed that an earlier leader drew for it. */
+  public void continueSplitTie(long tieSeed) {
+    times.continueSplitTie(tieSeed);
+  }
+
+  /** Orders by {@code newModel} from the next batch on, which publishes it. */
+  public void setModel(PublishableModel newModel) {
+    model = newModel.prepared();
+    unpublishedModel = newModel.encoded();
+    times.setModel(model);
+    Arrays.setAll(penaltiesNs, model::getPenaltyNs);
+    Arrays.setAll(
+        movementsNs,
+        id ->
+            Math.abs(model.getShapeOffsetNs(id)) + penaltiesNs[id] + model.getMovementBoundNs(id));
+  }
+
+  /** Returns the time from which an order can still be sequenced without clamping. */
+  public long getMinOpenTimeNs() {
+    return times.getHorizonNs() + model.getMaxEarlyShiftNs();
+  }
+
+  public long getHorizonNs() {
+    return times.getHorizonNs();
+  }
+
+  public boolean hasOrders() {
+    return times.getCount() > 0;
+  }
+
+  public boolean hasResults() {
+    return !resultGatewayIds.isEmpty();
+  }
+
+  /**
+   * Returns whether enough is queued that only the sources that hold the horizon should be read.
+   */
+  public boolean isBacklogged() {
+    return times.getCount() + resultGatewayIds.size() > MAX_BACKLOG_ORDER_COUNT
+        || runs.getCount() > MAX_BACKLOG_RUN_COUNT;
+  }
+
+  /** Returns whether no source that is ahead may be read, not even during a handover. */
+  public boolean isFull() {
+    return times.getCount() > MAX_HELD_ORDER_COUNT
+        || runs.getCount() > MAX_HELD_RUN_COUNT
+        || runs.getRecordBytes() > MAX_HELD_BYTES;
+  }
+
+  /** Discards a gateway's orders without an outcome. */
+  public void resetGateway(int gatewayId) {
+    if (queues[gatewayId].isEmpty()) {
+      return;
+    }
+    times.removeGateway(gatewayId);
+    for (int i = resultGatewayIds.size(); i > 0; i--) {
+      int resultGatewayId = resultGatewayIds.pollInt();
+      if (resultGatewayId != gatewayId) {
+        resultGatewayIds.addInt(resultGatewayId);
+      }
+    }
+    queues[gatewayId].clear();
+  }
+
+  /** Adds a session end to the next batch, unless that is full or the gateway has queued orders. */
+  public boolean tryAddSessionEnd(int gatewayId) {
+    return queues[gatewayId].isEmpty()
+        && endedGatewayIds.size() < MAX_SESSION_END_COUNT
+        && endedGatewayIds.addInt(gatewayId);
+  }
+
+  /** Notes a confirmation, which the gateway's next outcome block logs. */
+  public void confirmOutcomes(int gatewayId, long gatewaySequence) {
+    queues[gatewayId].confirmOutcomes(gatewaySequence);
+  }
+
+  /** Makes the next entry log the gateway's confirmation, even without an outcome block. */
+  public void scheduleConfirmationRecord(int gatewayId) {
+    unloggedConfirmationGatewayIds.set(gatewayId);
+  }
+
+  /** Call it when another client logs on, which is owed every outcome that the log still has. */
+  public void discardUnloggedConfirmation(int gatewayId) {
+    unloggedConfirmationGatewayIds.clear(gatewayId);
+    queues[gatewayId].clearConfirmation();
+  }
+
+  public void writeConfirmations(ControlWriter control) {
+    while (!unloggedConfirmationGatewayIds.isEmpty()) {
+      int gatewayId = unloggedConfirmationGatewayIds.nextSetBit(0);
+      unloggedConfirmationGatewayIds.clear(gatewayId);
+      control.writeConfirmation(gatewayId, queues[gatewayId].getConfirmedSequence());
+    }
+  }
+
+  public long getUnconfirmedCount(int gatewayId) {
+    return queues[gatewayId].getUnconfirmedCount();
+  }
+
+  public long getNextOutcomeSequence(int gatewayId) {
+    return queues[gatewayId].getNextOutcomeSequence();
+  }
+
+  public long getNextInputSequence(int gatewayId) {
+    return queues[gatewayId].getNextInputSequence();
+  }
+
+  /**
+   * Queues the orders of a run that are not yet known, which after a failover may be none.
+   *
+   * @return false, with nothing queued, if the run would leave a gap in its gateway's sequence
+   * @throws FormatException if the records are malformed; nothing is queued
+   */
+  public boolean addRun(
+      RunHeaderDecoder header,
+      int recordsOffset,
+      FragmentProgress progress,
+      long fragmentNumber,
+      boolean isHalted) {
+    GatewayQueue queue = queues[header.gatewayId()];
+    long knownCount = queue.getNextInputSequence() - header.firstGatewaySequence();
+    if (knownCount < 0) {
+      return false;
+    }
+    queue.confirmOutcomes(header.confirmedGatewaySequence());
+    if (knownCount >= header.count()) {
+      return true;
+    }
+    int newCount = header.count() - (int) knownCount;
+    RunKind kind = header.kind();
+    boolean hasOrders = kind == RunKind.ORDERS || kind == RunKind.RESENT_ORDERS;
+    RefusalReason reason;
+    if (kind == RunKind.RESULTS || (hasOrders && !isHalted)) {
+      scanner.scanRecords(header, recordsOffset, (int) knownCount);
+      reason =
+          hasOrders
+              ? scanner.findRefusalReason(header, getHorizonNs(), movementsNs[header.gatewayId()])
+              : null;
+    } else {
+      reason = hasOrders ? RefusalReason.HALTED : RefusalReason.fromCode(header.refusalReason());
+    }
+    if (reason == null) {
+      appendRun(
+          queue, addAccepted(header, recordsOffset, (int) knownCount), progress, fragmentNumber);
+    } else if (reason == RefusalReason.RATE_LIMITED) {
+      // See FragmentWriter.addRateLimitRefusals.
+      addRefusals(
+          queue,
+          newCount,
+          reason,
+          header.baseStampNs(),
+          header.boundNs(),
+          progress,
+          fragmentNumber);
+    } else {
+      addRefusals(queue, newCount, reason, 0, 0, progress, fragmentNumber);
+    }
+    return true;
+  }
+
+  /** Refuses the orders below {@code endSequence} that are not queued. */
+  public void refuseMissingOrders(
+      int gatewayId,
+      long endSequence,
+      RefusalReason reason,
+      FragmentProgress progress,
+      long fragmentNumber) {
+    GatewayQueue queue = queues[gatewayId];
+    long count = endSequence - queue.getNextInputSequence();
+    if (count > 0) {
+      addRefusals(
+          queue, Math.clamp(count, 0, Integer.MAX_VALUE), reason, 0, 0, progress, fragmentNumber);
+    }
+  }
+
+  private void addRefusals(
+      GatewayQueue queue,
+      int count,
+      RefusalReason reason,
+      long maxOrdersPerSecond,
+      int firmGatewayCount,
+      FragmentProgress progress,
+      long fragmentNumber) {
+    boolean isOverloaded = runs.getCount() > MAX_DISTINCT_RUN_COUNT;
+    if (!queue.tryExtendRefusals(
+        count, reason, maxOrdersPerSecond, firmGatewayCount, progress, isOverloaded)) {
+      Run run = runs.addRun(queue.getGatewayId(), reason, count);
+      run.maxOrdersPerSecond = maxOrdersPerSecond;
+      run.firmGatewayCount = firmGatewayCount;
+      listQueue(queue);
+      appendRun(queue, run, progress, fragmentNumber);
+    }
+  }
+
+  private static void appendRun(
+      GatewayQueue queue, Run run, FragmentProgress progress, long fragmentNumber) {
+    run.progress = progress;
+    run.fragmentNumber = fragmentNumber;
+    queue.addRun(run);
+  }
+
+  /**
+   * Writes the next batch at {@code offset}, unless it would be empty. {@link
+   * #writePrivateSections} must follow.
+   *
+   * @param buffer wraps a whole byte array
+   * @param closedThroughNs no source will send an order whose time is below it
+   * @return the batch's length, or 0
+   */
+  public int writeBatch(
+      MutableDirectBuffer buffer,
+      int offset,
+      long closedThroughNs,
+      long batchNumber,
+      long firstSequence) {
+    times.selectKeys(closedThroughNs - model.getMaxEarlyShiftNs(), maxPayloadLength);
+    orderCount = times.getSelectedCount();
+    int resultCount = countFittingResults();
+    recordCount = orderCount + resultCount;
+    sessionEndCount = endedGatewayIds.size();
+    if (recordCount + sessionEndCount == 0) {
+      return 0;
+    }
+    if (unpublishedModel.length > 0) {
+      modelVersion = batchNumber;
+    }
+    long baseTimeNs = times.getBaseTimeNs();
+    long tieSeed = times.drawTieSeed();
+    batch.startBatch(
+        buffer,
+        offset,
+        batchNumber,
+        firstSequence,
+        modelVersion,
+        unpublishedModel,
+        baseTimeNs,
+        tieSeed,
+        orderCount,
+        resultCount + sessionEndCount);
+    unpublishedModel = NO_MODEL;
+    long[] keys = times.getSelectedKeys();
+    countRecords(keys);
+    orderer.startOrdering(keys, orderCount, model, baseTimeNs, tieSeed);
+    startGroups();
+    assembler.takeRecords(runs, recordCount);
+    orderer.awaitKeys();
+    int payloadsOffset = batch.getPayloadOffset();
+    assembler.writeOrderHeaders(batch, keys, orderCount, baseTimeNs, penaltiesNs);
+    for (int index = orderCount; index < recordCount; index++) {
+      int gatewayId = resultGatewayIds.pollInt();
+      queues[gatewayId].clearDeclaredBound();
+      assembler.writeResultHeader(batch, index, gatewayId, baseTimeNs);
+    }
+    while (!endedGatewayIds.isEmpty()) {
+      batch.addSessionEnd(endedGatewayIds.pollInt());
+    }
+    assembler.copyPayloads(
+        runs.getRecords().byteArray(), buffer.byteArray(), payloadsOffset, recordCount);
+    return batch.getLength();
+  }
+
+  public int getOrderCount() {
+    return orderCount;
+  }
+
+  public int getRecordCount() {
+    return recordCount + sessionEndCount;
+  }
+
+  /**
+   * Writes the last batch's stamps and then all outcomes that are due, and updates the {@link
+   * FragmentProgress} of every run that remains.
+   *
+   * @return the offset after the last outcome block
+   */
+  public int writePrivateSections(MutableDirectBuffer buffer, int offset, long firstSequence) {
+    int limit = assembler.writeStampOffsets(buffer, offset, orderCount);
+    short[] batchIndexes = assembler.getBatchIndexes();
+    int refusalLimit = limit + MAX_TRAILING_REFUSAL_BYTES + recordCount * Short.BYTES;
+    int queueCount = listedCount;
+    listedCount = 0;
+    for (int i = 0; i < queueCount; i++) {
+      GatewayQueue queue = queues[listedGatewayIds[i]];
+      limit = queue.writeOutcomes(buffer, limit, firstSequence, batchIndexes, refusalLimit);
+      queue.isListed = false;
+      if (queue.hasDueRefusals()) {
+        listQueue(queue);
+      }
+    }
+    scanRuns();
+    return limit;
+  }
+
+  public void writeStampExtensions(ControlWriter control) {
+    assembler.writeStampExtensions(control);
+  }
+
+  /** Frees the finished runs, and derives bounds and retained fragments from the others. */
+  private void scanRuns() {
+    scanNumber++;
+    maxPayloadLength = 0;
+    for (int i = 0; i < runs.getCount(); i++) {
+      Run run = runs.getRun(i);
+      if (run.isFinished) {
+        continue;
+      }
+      GatewayQueue queue = queues[run.gatewayId];
+      queue.resetMaxima(scanNumber);
+      if (run.undecidedCount > 0) {
+        requireNonNull(run.progress).retainFragment(run.fragmentNumber);
+      } else if (run.refusalReason != null
+          || run.maxTimeNs < times.getMinPendingTimeNs(run.gatewayId)) {
+        run.isFinished = true;
+        continue;
+      }
+      queue.includeInMaxima(run);
+      maxPayloadLength = Math.max(maxPayloadLength, run.maxPayloadLength);
+    }
+    runs.removeFinishedRuns();
+  }
+
+  private void listQueue(GatewayQueue queue) {
+    if (!queue.isListed) {
+      queue.isListed = true;
+      listedGatewayIds[listedCount++] = queue.getGatewayId();
+    }
+  }
+
+  /** Lists the gateways of the batch, and counts their records. */
+  private void countRecords(long[] keys) {
+    var results = resultGatewayIds.iterator();
+    for (int i = 0; i < recordCount; i++) {
+      int gatewayId = i < orderCount ? BatchOrderer.getGatewayId(keys[i]) : results.nextValue();
+      if (assembler.countRecord(gatewayId)) {
+        listQueue(queues[gatewayId]);
+      }
+    }
+  }
+
+  private void startGroups() {
+    int indexOffset = 0;
+    for (int i = 0; i < listedCount; i++) {
+      int gatewayId = listedGatewayIds[i];
+      long movementNs = movementsNs[gatewayId] + times.getClampNs(gatewayId);
+      indexOffset += queues[gatewayId].startBatch(assembler, movementNs, indexOffset);
+    }
+  }
+
+  private int countFittingResults() {
+    int resultCount = 0;
+    int byteCount = 0;
+    payloadLengths.startPass();
+    for (var iterator = resultGatewayIds.iterator(); iterator.hasNext(); resultCount++) {
+      byteCount += payloadLengths.readLength(iterator.nextValue());
+      if (resultCount + endedGatewayIds.size() == MAX_RESULT_COUNT
+          || byteCount > MAX_RESULT_BYTES) {
+        break;
+      }
+    }
+    return resultCount;
+  }
+
+  private Run addAccepted(RunHeaderDecoder header, int recordsOffset, int knownCount) {
+    DirectBuffer buffer = header.buffer();
+    int gatewayId = header.gatewayId();
+    int limit = recordsOffset + header.recordsLength();
+    int longestLength = scanner.getMaxPayloadLength();
+    int offset = scanner.getFirstNewOffset();
+    Run run = runs.addRun(gatewayId, null, header.count() - knownCount);
+    runs.addRecords(buffer, offset, limit - offset);
+    run.maxPayloadLength = longestLength;
+    maxPayloadLength = Math.max(maxPayloadLength, longestLength);
+    run.meanRecordLength = header.recordsLength() / header.count();
+    run.baseStampNs = header.baseStampNs();
+    run.boundNs = header.boundNs();
+    if (header.kind() == RunKind.RESULTS) {
+      for (int i = 0; i < run.queuedCount; i++) {
+        resultGatewayIds.addInt(gatewayId);
+      }
+      return run;
+    }
+    long baseTimeNs = header.baseStampNs() - header.correctionNs();
+    long maxTimeNs = Long.MIN_VALUE;
+    times.ensureCapacity(run.queuedCount);
+    for (; offset < limit; offset += OrderRecord.getRecordLength(buffer, offset)) {
+      long timeNs = baseTimeNs + OrderRecord.getTimeOffsetNs(buffer, offset);
+      maxTimeNs = Math.max(maxTimeNs, timeNs);
+      times.addTime(gatewayId, timeNs);
+    }
+    run.maxTimeNs = maxTimeNs;
+    return run;
+  }
+}

@@ -1,0 +1,84 @@
+package org.bilbrook.server.replica.merge;
+
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.replica.outcome.PositionedByteQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runs of all gateways and their order records, in arrival order. One ring for all, rather than
+ * a buffer per gateway, keeps the leader's working set within a few hundred pages; see
+ * journal/merge-layout.md.
+ */
+final class RunBuffer {
+  private static final int INITIAL_CAPACITY = 2048;
+
+  private final PositionedByteQueue records = new PositionedByteQueue();
+  private Run[] runs = new Run[0];
+  private int headIndex;
+  private int count;
+
+  int getCount() {
+    return count;
+  }
+
+  /** Returns the length of all records from the oldest unfinished run on. */
+  int getRecordBytes() {
+    return records.getLength();
+  }
+
+  /** Returns the run at {@code index}, where 0 is the oldest. */
+  Run getRun(int index) {
+    return runs[(headIndex + index) & (runs.length - 1)];
+  }
+
+  DirectBuffer getRecords() {
+    return records.getBuffer();
+  }
+
+  int getRecordOffset(Run run) {
+    return records.getOffset(run.recordPosition);
+  }
+
+  /** Appends a run without records, times or a bound. */
+  Run addRun(int gatewayId, @Nullable RefusalReason reason, int orderCount) {
+    if (count == runs.length) {
+      growArrays();
+    }
+    Run run = getRun(count++);
+    run.gatewayId = gatewayId;
+    run.refusalReason = reason;
+    run.undecidedCount = orderCount;
+    run.queuedCount = reason == null ? orderCount : 0;
+    run.recordPosition = records.getTailPosition();
+    run.maxTimeNs = Long.MIN_VALUE;
+    run.boundNs = 0;
+    run.maxPayloadLength = 0;
+    run.next = null;
+    run.isFinished = false;
+    return run;
+  }
+
+  /** Appends the records of the last run. */
+  void addRecords(DirectBuffer buffer, int offset, int length) {
+    records.appendBytes(buffer, offset, length);
+  }
+
+  /** Frees the finished runs that no unfinished run precedes. */
+  void removeFinishedRuns() {
+    while (count > 0 && getRun(0).isFinished) {
+      headIndex = (headIndex + 1) & (runs.length - 1);
+      count--;
+    }
+    records.removeBefore(count == 0 ? records.getTailPosition() : getRun(0).recordPosition);
+  }
+
+  private void growArrays() {
+    Run[] larger = new Run[Math.max(INITIAL_CAPACITY, 2 * runs.length)];
+    for (int i = 0; i < larger.length; i++) {
+      larger[i] = i < count ? getRun(i) : new Run();
+    }
+    runs = larger;
+    headIndex = 0;
+  }
+}

@@ -1,0 +1,80 @@
+package org.bilbrook.server.replica.merge;
+
+import org.agrona.DirectBuffer;
+import org.bilbrook.core.ordering.BoundLimits;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OrderRecord;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
+import org.bilbrook.protocol.sbe.sequencer.RunKind;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the records of a run before the leader queues them. Mutable and reused. */
+final class RunScanner {
+  private int maxPayloadLength;
+  private int firstNewOffset;
+  private int minNewTimeOffsetNs;
+
+  /**
+   * Checks a run's records, or throws {@link FormatException}.
+   *
+   * @param knownCount the number of leading records that the leader already has
+   */
+  void scanRecords(RunHeaderDecoder header, int recordsOffset, int knownCount) {
+    DirectBuffer buffer = header.buffer();
+    int limit = recordsOffset + header.recordsLength();
+    int offset = recordsOffset;
+    int maxLength = 0;
+    int minTimeOffsetNs = Integer.MAX_VALUE;
+    int count = 0;
+    for (; offset <= limit - OrderRecord.HEADER_LENGTH; count++) {
+      if (count == knownCount) {
+        firstNewOffset = offset;
+        minTimeOffsetNs = Integer.MAX_VALUE;
+      }
+      int payloadLength = OrderRecord.getPayloadLength(buffer, offset);
+      maxLength = Math.max(maxLength, payloadLength);
+      minTimeOffsetNs = Math.min(minTimeOffsetNs, OrderRecord.getTimeOffsetNs(buffer, offset));
+      offset += OrderRecord.HEADER_LENGTH + payloadLength;
+    }
+    if (offset != limit || count != header.count() || maxLength > Limits.MAX_PAYLOAD_LENGTH) {
+      throw new FormatException(
+          "run of gateway %d does not hold %d valid records in %d bytes"
+              .formatted(header.gatewayId(), header.count(), header.recordsLength()));
+    }
+    maxPayloadLength = maxLength;
+    minNewTimeOffsetNs = minTimeOffsetNs;
+  }
+
+  /**
+   * Returns null unless the window of a scanned order has closed, or the declared bound could
+   * exceed {@link BoundLimits}.
+   *
+   * @param movementNs how far the model can move the gateway's times, which includes its penalty
+   */
+  @Nullable RefusalReason findRefusalReason(
+      RunHeaderDecoder header, long horizonNs, long movementNs) {
+    if (header.boundNs() > BoundLimits.MAX_INGRESS_BOUND_NS) {
+      return RefusalReason.CLOCK_OUT_OF_RANGE;
+    }
+    long minTimeNs = header.baseStampNs() - header.correctionNs() + minNewTimeOffsetNs;
+    // A resent run states its exact distance from the held horizon, so it fails if that has moved.
+    boolean isResent = header.kind() == RunKind.RESENT_ORDERS;
+    long shiftNs = isResent ? 0 : movementNs;
+    long maxLatenessNs = Math.min(header.maxLatenessNs() + shiftNs, BoundLimits.MAX_LATENESS_NS);
+    if (minTimeNs >= horizonNs - maxLatenessNs) {
+      return null;
+    }
+    return isResent ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
+  }
+
+  int getMaxPayloadLength() {
+    return maxPayloadLength;
+  }
+
+  /** Returns the offset of the first record that the leader does not have yet. */
+  int getFirstNewOffset() {
+    return firstNewOffset;
+  }
+}

@@ -1,0 +1,85 @@
+package org.bilbrook.server.replica.outcome;
+
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * A first-in, first-out queue of bytes whose content is contiguous. A position counts the bytes
+ * ever appended, so it stays valid when the content moves. The owner bounds the size.
+ */
+public final class PositionedByteQueue {
+  private static final int MIN_CAPACITY = 256;
+
+  /** Compacting at this multiple of the content keeps both copying and the pages in use low. */
+  private static final int COMPACTION_FACTOR = 4;
+
+  private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[MIN_CAPACITY]);
+  private long basePosition;
+  private long headPosition;
+  private long tailPosition;
+
+  public DirectBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Returns the offset in {@link #getBuffer} of {@code position}, until the next append. */
+  public int getOffset(long position) {
+    return (int) (position - basePosition);
+  }
+
+  long getHeadPosition() {
+    return headPosition;
+  }
+
+  public long getTailPosition() {
+    return tailPosition;
+  }
+
+  public int getLength() {
+    return (int) (tailPosition - headPosition);
+  }
+
+  void appendLong(long value) {
+    ensureSpace(Long.BYTES);
+    buffer.putLong(getOffset(tailPosition), value);
+    tailPosition += Long.BYTES;
+  }
+
+  public void appendBytes(DirectBuffer source, int offset, int length) {
+    ensureSpace(length);
+    buffer.putBytes(getOffset(tailPosition), source, offset, length);
+    tailPosition += length;
+  }
+
+  /** Removes the bytes before {@code position}. */
+  public void removeBefore(long position) {
+    headPosition = position;
+    if (getOffset(headPosition) > (long) COMPACTION_FACTOR * getLength()) {
+      moveContent(buffer.byteArray());
+    }
+  }
+
+  /** Frees the buffer's excess once the content has shrunk far below its capacity. */
+  void shrinkBuffer() {
+    int capacity = Math.max(MIN_CAPACITY, 2 * getLength());
+    if (buffer.capacity() > COMPACTION_FACTOR * capacity) {
+      moveContent(new byte[capacity]);
+    }
+  }
+
+  private void ensureSpace(int length) {
+    if (getOffset(tailPosition) + length > buffer.capacity()) {
+      int requiredCapacity = 2 * (getLength() + length);
+      moveContent(
+          requiredCapacity <= buffer.capacity()
+              ? buffer.byteArray()
+              : new byte[requiredCapacity + requiredCapacity / 4]);
+    }
+  }
+
+  private void moveContent(byte[] target) {
+    System.arraycopy(buffer.byteArray(), getOffset(headPosition), target, 0, getLength());
+    buffer.wrap(target);
+    basePosition = headPosition;
+  }
+}

@@ -1,0 +1,384 @@
+package org.bilbrook.server.replica.state;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.MutableInteger;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.core.clock.ClockHistory;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.control.ClockHistoryRecordDecoder;
+import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
+import org.bilbrook.protocol.sbe.control.ConfirmationRecordDecoder;
+import org.bilbrook.protocol.sbe.control.FeedHaltRecordDecoder;
+import org.bilbrook.protocol.sbe.control.HaltRecordDecoder;
+import org.bilbrook.protocol.sbe.control.HorizonSampleRecordDecoder;
+import org.bilbrook.protocol.sbe.control.LeadershipRecordDecoder;
+import org.bilbrook.protocol.sbe.control.LineageRecordDecoder;
+import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
+import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordDecoder;
+import org.bilbrook.protocol.sbe.control.RestorePointRecordDecoder;
+import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
+import org.bilbrook.protocol.sbe.control.StampExtensionRecordDecoder;
+import org.bilbrook.protocol.sbe.control.TopologyRecordDecoder;
+import org.bilbrook.protocol.sbe.control.TradingDecisionRecordDecoder;
+import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.bilbrook.server.node.admin.RegistryCodec;
+import org.bilbrook.server.node.topology.Topology;
+import org.bilbrook.server.node.topology.TopologyCodec;
+import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.LineageCodec;
+import org.bilbrook.server.replica.outcome.OutcomeStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that every replica derives from the committed log.
+ *
+ * <p>A snapshot is {@code i32 format version, i32 modelLength, i64 modelVersion, i64 historyHash},
+ * the model, and a log entry without a batch whose outcome blocks and control records rebuild the
+ * rest. Format version 1 lacks modelVersion and historyHash.
+ */
+public final class ReplicatedState {
+  private static final int SNAPSHOT_VERSION = 2;
+  private static final int MODEL_VERSION_OFFSET = 8;
+  private static final int HISTORY_HASH_OFFSET = 16;
+  private static final int SNAPSHOT_HEADER_LENGTH = 24;
+
+  private final Session[] sessions = new Session[Limits.MAX_GATEWAY_COUNT];
+
+  /** By gateway, the horizon at its last session record. A snapshot does not store it. */
+  private final long[] sessionHorizonsNs = new long[Limits.MAX_GATEWAY_COUNT];
+
+  private final ClockHistory[] clockHistories = new ClockHistory[Limits.MAX_GATEWAY_COUNT];
+  private final OutcomeStore outcomes = new OutcomeStore();
+  private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+
+  private Lineage lineage = Lineage.EMPTY;
+  private LeadershipIdentity lastLeadership = LeadershipIdentity.NONE;
+  private long nextBatchNumber = 1;
+  private long nextSequence = 1;
+  private long horizonNs;
+  private long historyHash;
+  private long modelVersion;
+  private long lastBaseTimeNs = Long.MIN_VALUE;
+  private long lastTieSeed;
+  private long segmentCount;
+  private byte[] encodedModel = new byte[0];
+  private @Nullable SegmentContext unloggedContext;
+  private boolean isHalted;
+  private boolean isFeedHalted;
+  private TradingDecision tradingDecision = TradingDecision.NONE;
+  private RestorePoint restorePoint = RestorePoint.NONE;
+  private Document document = Document.EMPTY;
+  private Topology topology = Topology.EMPTY;
+
+  public ReplicatedState() {
+    Arrays.fill(sessions, Session.NONE);
+    Arrays.fill(clockHistories, ClockHistory.NONE);
+  }
+
+  public static ReplicatedState decodeSnapshot(byte[] snapshot) {
+    try {
+      return readSnapshot(snapshot);
+    } catch (IndexOutOfBoundsException e) {
+      throw new FormatException("a field of the snapshot is out of range: " + e.getMessage());
+    }
+  }
+
+  private static ReplicatedState readSnapshot(byte[] snapshot) {
+    var buffer = new UnsafeBuffer(snapshot);
+    int version = buffer.getInt(0, LITTLE_ENDIAN);
+    FormatException.checkVersion("snapshot", version, 1, SNAPSHOT_VERSION);
+    int modelOffset = version == 1 ? MODEL_VERSION_OFFSET : SNAPSHOT_HEADER_LENGTH;
+    int modelLength = buffer.getInt(Integer.BYTES, LITTLE_ENDIAN);
+    Objects.checkFromIndexSize(modelOffset, modelLength, snapshot.length);
+    int entryOffset = modelOffset + modelLength;
+    var state = new ReplicatedState();
+    if (version > 1) {
+      state.modelVersion = buffer.getLong(MODEL_VERSION_OFFSET, LITTLE_ENDIAN);
+      state.historyHash = buffer.getLong(HISTORY_HASH_OFFSET, LITTLE_ENDIAN);
+    }
+    state.encodedModel = Arrays.copyOfRange(snapshot, modelOffset, entryOffset);
+    state.applySections(new EntryView().wrap(buffer, entryOffset, snapshot.length - entryOffset));
+    return state;
+  }
+
+  public byte[] encodeSnapshot() {
+    var entry = new ExpandableArrayBuffer(256 * 1024);
+    var outcomesLimit = new MutableInteger(EntryView.HEADER_LENGTH);
+    outcomes.forEachUnconfirmed(
+        (block, _) ->
+            entry.putBytes(
+                outcomesLimit.getAndAdd(block.getLength()),
+                block.getBuffer(),
+                block.getOffset(),
+                block.getLength()));
+    int limit = outcomesLimit.get();
+    var control = new ControlWriter(entry);
+    control.startAt(limit);
+    for (int gatewayId = 0; gatewayId < sessions.length; gatewayId++) {
+      if (!sessions[gatewayId].equals(Session.NONE)) {
+        control.writeSession(gatewayId, sessions[gatewayId]);
+      }
+      if (!clockHistories[gatewayId].equals(ClockHistory.NONE)) {
+        control.writeClockHistory(gatewayId, clockHistories[gatewayId]);
+      }
+    }
+    control.writeHalt(isHalted);
+    control.writeFeedHalt(isFeedHalted);
+    control.writeTradingDecision(tradingDecision);
+    control.writeRestorePoint(restorePoint);
+    control.writeLeadership(lastLeadership);
+    control.writeLineage(lineage);
+    control.writeConfiguration(document);
+    if (topology.version() > 0) {
+      control.writeTopology(TopologyCodec.encodeTopology(topology));
+    }
+    int entryLength = control.getLimit();
+    EntryView.writeHeader(
+        entry,
+        nextBatchNumber,
+        nextSequence,
+        horizonNs,
+        0,
+        limit - EntryView.HEADER_LENGTH,
+        entryLength - limit);
+
+    var snapshot =
+        new UnsafeBuffer(new byte[SNAPSHOT_HEADER_LENGTH + encodedModel.length + entryLength]);
+    snapshot.putInt(0, SNAPSHOT_VERSION, LITTLE_ENDIAN);
+    snapshot.putInt(Integer.BYTES, encodedModel.length, LITTLE_ENDIAN);
+    snapshot.putLong(MODEL_VERSION_OFFSET, modelVersion, LITTLE_ENDIAN);
+    snapshot.putLong(HISTORY_HASH_OFFSET, historyHash, LITTLE_ENDIAN);
+    snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
+    snapshot.putBytes(SNAPSHOT_HEADER_LENGTH + encodedModel.length, entry, 0, entryLength);
+    return snapshot.byteArray();
+  }
+
+  /** Like {@link #applyEntry(EntryView)}, and extends the lineage to {@code index}. */
+  public void applyEntry(long index, EntryView entry) {
+    if (lastLeadership.equals(LeadershipIdentity.NONE)) {
+      // A snapshot of an earlier release lacks its last entry's index, and all replicas must agree.
+      lineage = lineage.withEnd(index - 1, nextSequence);
+    }
+    applyEntry(entry);
+    boolean isFeedClosed = restorePoint.isUnconfirmed(tradingDecision);
+    lineage = lineage.withEnd(index, isFeedClosed ? restorePoint.keptSequence() + 1 : nextSequence);
+  }
+
+  /** Applies the next committed entry, and fails if it does not continue the total order. */
+  public void applyEntry(EntryView entry) {
+    if (entry.getBatchNumber() != nextBatchNumber || entry.getFirstSequence() != nextSequence) {
+      throw new IllegalStateException(
+          "log entry starts at batch %d and sequence %d, expected batch %d and sequence %d"
+              .formatted(
+                  entry.getBatchNumber(), entry.getFirstSequence(), nextBatchNumber, nextSequence));
+    }
+    if (entry.hasBatch()) {
+      applyBatch(entry.getBatch());
+    }
+    applySections(entry);
+  }
+
+  private void applyBatch(BatchView batch) {
+    if (batch.getPreviousHash() != historyHash) {
+      throw new IllegalStateException(
+          "batch %d has previous hash %016x, expected %016x"
+              .formatted(batch.getBatchNumber(), batch.getPreviousHash(), historyHash));
+    }
+    historyHash = batch.computeHash();
+    modelVersion = batch.getModelVersion();
+    if (batch.getOrderCount() > 0) {
+      lastBaseTimeNs = batch.getBaseTimeNs();
+      lastTieSeed = batch.getTieSeed();
+    }
+    if (batch.hasModel()) {
+      encodedModel = batch.copyModelBytes();
+    }
+  }
+
+  /** Notes that the next entry is the first of a segment. */
+  public void startSegment() {
+    unloggedContext = new SegmentContext(++segmentCount, modelVersion, encodedModel, document);
+  }
+
+  /** Returns the context of the current segment, until an entry has repeated it. */
+  public @Nullable SegmentContext getUnloggedContext() {
+    return unloggedContext;
+  }
+
+  public Lineage getLineage() {
+    return lineage;
+  }
+
+  LeadershipIdentity getLastLeadership() {
+    return lastLeadership;
+  }
+
+  public long getHistoryHash() {
+    return historyHash;
+  }
+
+  public long getNextBatchNumber() {
+    return nextBatchNumber;
+  }
+
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  public long getHorizonNs() {
+    return horizonNs;
+  }
+
+  /** Returns the last batch's tie seed, if the horizon has not passed its orders' common key. */
+  public OptionalLong getSplitTieSeed() {
+    return lastBaseTimeNs == horizonNs ? OptionalLong.of(lastTieSeed) : OptionalLong.empty();
+  }
+
+  /** Returns the model in force; empty before the first. */
+  public byte[] getEncodedModel() {
+    return encodedModel;
+  }
+
+  public TradingDecision getTradingDecision() {
+    return tradingDecision;
+  }
+
+  /** Returns whether trading is halted for lack of disk space. */
+  public boolean isHalted() {
+    return isHalted;
+  }
+
+  /** Returns whether trading is halted because no edge relay reports. */
+  public boolean isFeedHalted() {
+    return isFeedHalted;
+  }
+
+  public RestorePoint getRestorePoint() {
+    return restorePoint;
+  }
+
+  public Document getDocument() {
+    return document;
+  }
+
+  /** Returns the logged topology, whose version is 0 if the log has none. */
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public Session[] copySessions() {
+    return sessions.clone();
+  }
+
+  /** Returns the horizon before the gateway's last session record, or 0 if that is unknown. */
+  public long getSessionHorizonNs(int gatewayId) {
+    return sessionHorizonsNs[gatewayId];
+  }
+
+  public ClockHistory[] copyClockHistories() {
+    return clockHistories.clone();
+  }
+
+  public OutcomeStore getOutcomes() {
+    return outcomes;
+  }
+
+  private void applySections(EntryView entry) {
+    nextBatchNumber = entry.getNextBatchNumber();
+    nextSequence = entry.getNextSequence();
+    // The registry in a snapshot sets the limits for its outcomes.
+    entry.visitControlRecords(this::applyControlRecord);
+    horizonNs = entry.getHorizonNs();
+    DirectBuffer buffer = entry.getBuffer();
+    outcomes.addOutcomes(
+        nextBatchNumber - 1, buffer, entry.getOutcomesOffset(), entry.getOutcomesLength());
+  }
+
+  private void applyControlRecord(DirectBuffer buffer, int offset, int length) {
+    int templateId = MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length);
+    switch (templateId) {
+      case SessionRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new SessionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        sessions[decoder.gatewayId()] = Session.decode(decoder);
+        sessionHorizonsNs[decoder.gatewayId()] = horizonNs;
+      }
+      case ClockHistoryRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new ClockHistoryRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        var history = new UnsafeBuffer();
+        decoder.wrapHistory(history);
+        clockHistories[decoder.gatewayId()] = ClockHistory.decode(history, 0, history.capacity());
+      }
+      case HaltRecordDecoder.TEMPLATE_ID ->
+          isHalted =
+              new HaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted() != 0;
+      case FeedHaltRecordDecoder.TEMPLATE_ID ->
+          isFeedHalted =
+              new FeedHaltRecordDecoder().wrapAndApplyHeader(buffer, offset, header).isHalted()
+                  != 0;
+      case ConfirmationRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new ConfirmationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        outcomes.confirmOutcomes(decoder.gatewayId(), decoder.confirmedGatewaySequence());
+      }
+      case StampExtensionRecordDecoder.TEMPLATE_ID,
+          OutcomeIndexRecordDecoder.TEMPLATE_ID,
+          HorizonSampleRecordDecoder.TEMPLATE_ID -> {}
+      case TradingDecisionRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new TradingDecisionRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        tradingDecision = new TradingDecision(decoder.epoch(), decoder.isHalted() != 0);
+      }
+      case RestorePointRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new RestorePointRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        long baseEpoch = Math.max(0, decoder.baseEpoch()); // An absent field is negative.
+        restorePoint = new RestorePoint(decoder.epoch(), decoder.keptSequence(), baseEpoch);
+      }
+      case LeadershipRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new LeadershipRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        lastLeadership =
+            new LeadershipIdentity(
+                decoder.leadershipId(), decoder.logEpoch(), decoder.publicEpoch());
+        lineage = lineage.withLeadership(decoder.logEpoch(), decoder.leadershipId());
+      }
+      case LineageRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new LineageRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        byte[] content = new byte[Objects.checkIndex(decoder.lineageLength(), length)];
+        decoder.getLineage(content, 0, content.length);
+        lineage = LineageCodec.decodeLineage(content);
+      }
+      case ConfigurationRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        // A repeated document can follow a newer one.
+        if (decoder.version() > document.version()) {
+          byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
+          decoder.getDocument(content, 0, content.length);
+          document = new Document(decoder.version(), content);
+          outcomes.applyRegistry(RegistryCodec.decodeRegistry(document));
+        }
+      }
+      case TopologyRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new TopologyRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
+        byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
+        decoder.getDocument(content, 0, content.length);
+        topology = TopologyCodec.decodeTopology(content);
+      }
+      case ModelRecordDecoder.TEMPLATE_ID -> {
+        long version =
+            new ModelRecordDecoder().wrapAndApplyHeader(buffer, offset, header).modelVersion();
+        if (unloggedContext != null && unloggedContext.modelVersion() == version) {
+          unloggedContext = null;
+        }
+      }
+      default -> throw new FormatException("unknown control record " + templateId);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.bilbrook.server.replica.outcome;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.MutableLong;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.FirmRole;
+import org.junit.jupiter.api.Test;
+
+/** Gateways that never confirm their outcomes. */
+class OutcomeStoreTest {
+  private static final int GATEWAY_COUNT = 16;
+  private static final int OTHER_GATEWAY_ID = GATEWAY_COUNT;
+  private static final int ORDERS_PER_BLOCK = 2030;
+  private static final int BLOCK_LENGTH = 4096;
+  private static final int BLOCKS_PER_GATEWAY = 1024;
+
+  private final OutcomeStore store = new OutcomeStore();
+
+  @Test
+  void limitsAllFirmsTogether() {
+    addOutcomesWhileAdmitted();
+
+    assertTrue(sumLengths(_ -> true) <= 40 << 20);
+    assertFalse(isLimited(OTHER_GATEWAY_ID));
+  }
+
+  @Test
+  void limitsGatewaysOfOneFirmTogether() {
+    store.applyRegistry(createRegistry(false));
+    addOutcomesWhileAdmitted();
+
+    assertEquals(8 << 20, (double) sumLengths(_ -> true), 2.0 * GATEWAY_COUNT * BLOCK_LENGTH);
+    assertFalse(store.getQuota().mustEvictOutcomes(0, Long.MAX_VALUE));
+  }
+
+  @Test
+  void evictsOnlyOutcomesOfGatewayThatIgnoresItsLimit() {
+    store.applyRegistry(createRegistry(false));
+    addUnconfirmedOutcomes();
+
+    assertFalse(store.getQuota().mustEvictOutcomes(0, Limits.LIMITED_UNCONFIRMED_ORDER_COUNT));
+    assertTrue(store.getQuota().mustEvictOutcomes(0, Limits.LIMITED_UNCONFIRMED_ORDER_COUNT + 1));
+  }
+
+  @Test
+  void releasesQuotaButKeepsLastBlockOnFinalConfirmation() {
+    store.applyRegistry(createRegistry(false));
+    addOutcomesWhileAdmitted();
+    store.confirmOutcomes(0, store.getNextGatewaySequence(0) - 1);
+
+    assertFalse(isLimited(1));
+    assertEquals(BLOCK_LENGTH, sumLengths(id -> id == 0));
+  }
+
+  @Test
+  void neverLimitsGatewayWhoseConfirmationsLag() {
+    var buffer = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
+    int lagCount = 10_000;
+    for (long sequence = 1; sequence < 500_000; sequence++) {
+      long confirmedSequence = Math.max(0, sequence - lagCount);
+      int length =
+          OutcomeBlock.writeRefusals(
+              buffer, 0, 0, sequence, 1, confirmedSequence, RefusalReason.HALTED);
+      store.addOutcomes(1, buffer, 0, length);
+      assertFalse(isLimited(0));
+    }
+  }
+
+  @Test
+  void keepsEveryOutcomeOfOversizedSnapshotAndRevokedFirm() {
+    store.applyRegistry(createRegistry(false));
+    addUnconfirmedOutcomes();
+    store.applyRegistry(createRegistry(true));
+
+    assertEquals(64 << 20, sumLengths(id -> id < GATEWAY_COUNT));
+    assertEquals(10 * BLOCK_LENGTH, sumLengths(id -> id == OTHER_GATEWAY_ID));
+    long[] nextSequences = new long[OTHER_GATEWAY_ID + 1];
+    store.forEachUnconfirmed(
+        (block, _) -> nextSequences[block.getGatewayId()] = block.getNextGatewaySequence());
+    for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
+      assertEquals(BLOCKS_PER_GATEWAY * ORDERS_PER_BLOCK + 1, nextSequences[gatewayId]);
+    }
+  }
+
+  private boolean isLimited(int gatewayId) {
+    var gatewayIds = new BitSet();
+    store.getQuota().findLimitedGateways(gatewayIds);
+    return gatewayIds.get(gatewayId);
+  }
+
+  /** Offers 16 MiB for each gateway in turn. */
+  private void addOutcomesWhileAdmitted() {
+    int blockCount = 4 * BLOCKS_PER_GATEWAY;
+    var buffer = new UnsafeBuffer(new byte[blockCount * BLOCK_LENGTH]);
+    for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
+      writeBlocks(buffer, 0, gatewayId, blockCount);
+      for (int index = 0; index < blockCount && (index == 0 || !isLimited(gatewayId)); index++) {
+        store.addOutcomes(1, buffer, index * BLOCK_LENGTH, BLOCK_LENGTH);
+      }
+    }
+  }
+
+  /** Adds 64 MiB at once, as a snapshot without a total limit can hold. */
+  private void addUnconfirmedOutcomes() {
+    var buffer = new UnsafeBuffer(new byte[65 << 20]);
+    int length = writeBlocks(buffer, 0, OTHER_GATEWAY_ID, 10);
+    for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
+      length = writeBlocks(buffer, length, gatewayId, BLOCKS_PER_GATEWAY);
+    }
+    store.addOutcomes(1, buffer, 0, length);
+  }
+
+  private static int writeBlocks(UnsafeBuffer buffer, int offset, int gatewayId, int blockCount) {
+    short[] indexes = new short[ORDERS_PER_BLOCK];
+    int limit = offset;
+    for (long index = 0; index < blockCount; index++) {
+      limit +=
+          OutcomeBlock.writeAcknowledgements(
+              buffer,
+              limit,
+              gatewayId,
+              1 + index * ORDERS_PER_BLOCK,
+              ORDERS_PER_BLOCK,
+              0,
+              1,
+              0,
+              indexes,
+              0);
+    }
+    return limit;
+  }
+
+  private long sumLengths(IntPredicate isGatewayIncluded) {
+    var length = new MutableLong();
+    store.forEachUnconfirmed(
+        (block, _) ->
+            length.addAndGet(isGatewayIncluded.test(block.getGatewayId()) ? block.getLength() : 0));
+    return length.get();
+  }
+
+  private static FirmRegistry createRegistry(boolean isRevoked) {
+    List<Integer> gatewayIds = IntStream.range(0, GATEWAY_COUNT).boxed().toList();
+    return new FirmRegistry(
+        1,
+        List.of(
+            new Firm(0, "acme", "", Set.of(FirmRole.GATEWAY), gatewayIds).withRevoked(isRevoked)));
+  }
+}
