@@ -25,7 +25,7 @@ public final class BatchDatagramReader implements DatagramReader {
   static final int MAX_BATCH_SIZE = 32;
 
   private static final int NO_FLAGS = 0;
-  private static final long NO_TIMEOUT = 0;
+  private static final long NULL_TIME_LIMIT = 0;
 
   private final UnsafeBuffer[] datagrams = new UnsafeBuffer[MAX_BATCH_SIZE];
   private final ReceiveHeaders headers;
@@ -79,7 +79,7 @@ public final class BatchDatagramReader implements DatagramReader {
     try {
       return (int)
           Libc.RECVMMSG.invokeExact(
-              descriptor, headers.getAddress(), MAX_BATCH_SIZE, NO_FLAGS, NO_TIMEOUT);
+              descriptor, headers.getAddress(), MAX_BATCH_SIZE, NO_FLAGS, NULL_TIME_LIMIT);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call recvmmsg", e);
     }
