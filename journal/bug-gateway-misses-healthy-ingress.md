@@ -14,6 +14,6 @@ That passed the scripts, but an independent model tester of the fix showed that 
 TCP retransmitted its first logon on the accepted standby connection, for which `GatewayAcceptor` takes the arrival as the time of the connection. That is worse than a timeout.
 Using the standby connection's own time for a first logon was not tried.
 
-**Fix.** `IngressDialer` [connects to every node concurrently](session-lease.md). A first logon never uses a standby connection, so it keeps the time of its own connect.
+**Fix.** The [endpoint selector](endpoint-selector.md) connects to every node concurrently. A first logon has the time of its connection, also after a `Standby`.
 
 **Tests.** `IngressSelectionTest`: `logsOnAtThirdNodeWhileTwoAreSilent`, `logsOnAtNodeThatStartsLateWhileFirstIsSilent` and `returnsToRestartedNodeDuringAttemptAtSilentNode`.

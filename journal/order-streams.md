@@ -52,3 +52,8 @@ it, and the client's [selector](endpoint-selector.md) compares two reports. Wiri
 ## Cost
 
 A gateway that logs on after a failure and then withholds its resend stops the market for 260 ms in the simulation, instead of under 70 ms.
+
+## Open
+
+In `faults.toml`, a killed ingress cost 306, 560 and 1,142 ms with order streams, against a target of 250 ms. The other single faults cost 220 to 240 ms.
+The cause is not known. In one traced kill on an overloaded host, the leader accepted most logons within 65 ms, and the resends ended after 100 to 300 ms.

@@ -31,6 +31,8 @@ had sent by then, which their answers to its status messages show.
 | A claim in front of the handshake, valid while that waits | A socket is not read while its handshake is queued, so the client's death would be seen late |
 | The client's address identifies a waiting handshake | Firms can share an address |
 
+On a local cluster, a proxy held a Python gateway's handshakes for 7 s. The feed got no end then, and one 1.02 s after the client had closed.
+
 An eavesdropper can replay a renewal only to a leader that has not seen its number.
 
 ## Measured
