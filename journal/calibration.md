@@ -38,7 +38,9 @@ Offline, on the 119 tuning kinds:
 - **Publishing part of a zone's skew as possible bias** left `zone-bias-no-report` at 0.15 to 0.19, and raised markets with a true skew from 0.05 to 0.26.
 - **Adding a skew's whole variance outside the prior** gave three accurate clocks a deviation of 30 µs. Only the part that the fitted classes explain is added so.
 - Even markets are 0.05 too cautious, because the fit allows 1 µs of asymmetry, 1.5 µs between workers and a skew of the remote zone. The simulator has none of these, but real hosts can, so they stay.
-- **Hidden skews under tight reports stay overconfident.** Two changes were tried offline on the tuning kinds, and neither was kept:
+- **Hidden skews under tight reports stay overconfident.** Three changes were tried offline on the tuning kinds, and none was kept:
   - With 100 gateways and a skew of 15 µs, the fitted share of skewed paths collapses, because one firm's vote is subtracted. Without that, and with half of the skewed component's variance added,
     the pooled error fell from 0.120 to 0.086. The mean of all kinds stayed at 0.097, and one false report could again change the others' corrections.
   - With 600 gateways and a skew of 500 µs, reports of over about 100 µs count as uninformative. Trusting them up to 500 µs, with a class for such skews, lowered 0.154 to 0.036, but raised the mean of all kinds to 0.108.
+  - Fitting the share of wide reports that are as large as their errors (commit afa6fc7d) lowered that 0.154 to 0.011, and the mean to 0.096. On held-out kinds
+    (`sweep --kinds 50 --markets 2 --seed 5151`), 25 instead of 26 missed a limit. But it miscorrected a good clock on an uneven path in `MarketFitTest`.
