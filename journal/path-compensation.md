@@ -14,7 +14,7 @@ gateway's rate would cost several cores.
 | Minimum round trip over 10 to 20 s, echoing the key with the shortest transit, plus the estimator's asymmetry | 22 to 377 |
 | **The same minimum, with the asymmetry from that one exchange** | 28 to 53 |
 
-The bare one-way delay is 10 to 20 µs. These are single runs of `bilbrook bench-release` on shared
+The bare one-way delay is 10 to 20 µs. These are single runs of `bilbrook bench-release` (last in commit 671b2d19) on shared
 machines, and the two changes in the second row were not measured apart.
 
 We began with the gateways' estimator, so that there would be only one. Its horizon holds about ten

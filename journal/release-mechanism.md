@@ -8,7 +8,7 @@ that cost times the participants per thread is the spread.
 
 ## Method
 
-`bilbrook bench-release`, on an 8-core virtual machine whose host was shared. Variants alternate, and
+`bilbrook bench-release` (last in commit 671b2d19), on an 8-core virtual machine whose host was shared. Variants alternate, and
 each cell lists three runs in order. `--last-hop` measures only the sends at the release time, from
 polling senders. `--tree` runs the real distributor, relays and clients below commits that take 1.2 ms.
 Each sending thread has one receiving thread that drives all its clients. The cost of one loopback

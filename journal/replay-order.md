@@ -11,7 +11,7 @@ slower than the feed, and none ever left.
 
 ## Method
 
-`bilbrook bench-release --tree paused_participants --workers 1`, on an 8-core virtual machine: batches of 44,000 bytes
+`bilbrook bench-release --tree paused_participants --workers 1` (last in commit 671b2d19), on an 8-core virtual machine: batches of 44,000 bytes
 every 500 µs, and a pause of 3 s for all participants. The figure is the time from the end of the pause to the last
 replayed batch. The load lasts 15 to 25 s beyond the pause. Each figure is one run, and the machine's speed varied: with all
 readers at one position the thread sent 11 to 19 times the feed. A worker is sized for 8 such participants.

@@ -16,7 +16,7 @@ sustained itself.
 
 ## What we tried
 
-`bilbrook bench-release` with 16 participants on 2 workers at the peak's rate, for 4 s, on 8 cores.
+`bilbrook bench-release` (last in commit 671b2d19) with 16 participants on 2 workers at the peak's rate, for 4 s, on 8 cores.
 Each cell lists the variants `default`, `two_levels` and `stalling_single_parent`, twice.
 
 | Version | Replayed batches | Spread p99, ms |

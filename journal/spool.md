@@ -18,7 +18,7 @@ slow-readers.md and replay-order.md.
 
 ## A short batch in one write with its key
 
-`bilbrook bench-release`, 125 participants on one worker, batches of 200 bytes, on a busy shared machine. Two runs each, p50 in µs.
+`bilbrook bench-release` (last in commit 671b2d19), 125 participants on one worker, batches of 200 bytes, on a busy shared machine. Two runs each, p50 in µs.
 
 | | Spread | Commit to last delivery |
 |---|---|---|

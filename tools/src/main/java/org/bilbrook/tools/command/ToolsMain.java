@@ -13,7 +13,6 @@ public final class ToolsMain {
           BenchHostCommand.class,
           BenchCoordinatorCommand.class,
           BenchLoadCommand.class,
-          BenchReleaseCommand.class,
           CompareCommand.class,
           SimulateCommand.class,
           SweepCommand.class,
