@@ -12,7 +12,7 @@ The summaries and true errors of about 1,300 simulated markets (`sweep --kinds 6
 |---|---|---|
 | Few gateways | Errors drawn from the published distributions themselves (seed 7) | Median 0.063, and 0.09 to 0.16 with four gateways. 20 of 60 kinds exceed 0.08, so no estimator meets the targets market by market. `sweep` now also pools a kind's markets |
 | Equal probes | `IdealEstimator`, which knows the paths' distribution and the simulator's four kinds of clock | Pooled, at a span of 1,000 µs: 0.23 too cautious for accurate clocks, and 0.10 to 0.12 too confident for wide ones. At 100 µs: at most 0.10 |
-| The model | The rest | See [the open bug](bug-probabilities-on-uneven-paths.md) |
+| The model | The rest | See [the open bug](bugs/probabilities-on-uneven-paths.md) |
 
 ## Options
 

@@ -3,8 +3,8 @@
 ## Problem
 
 The ingress disconnected a gateway that left an outcome unconfirmed for 5 s, and the leader closed the session of one beyond its
-firm's quota. The first [refused the orders of a long loop](bug-python-submit-loop-times-out.md), and forced Python to guess when a
-future had been read. The second [locked out a successor](bug-python-throttled-successor.md).
+firm's quota. The first [refused the orders of a long loop](bugs/python-submit-loop-times-out.md), and forced Python to guess when a
+future had been read. The second [locked out a successor](bugs/python-throttled-successor.md).
 
 ## Decisions
 

@@ -47,4 +47,4 @@ jitter's extent, which bounds rely on, still decays as slowly as before.
 The two changes were not measured apart on the cluster. `ClockDegradationTest` has the second alone: at 50
 probes a second the flag clears within 2.5 s, and did not before.
 
-Revisions now also run in live trading, and the shape follows sooner; see [the lag of a penalty](bug-quiet-drift-before-flag.md).
+Revisions now also run in live trading, and the shape follows sooner; see [the lag of a penalty](bugs/quiet-drift-before-flag.md).

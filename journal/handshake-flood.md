@@ -2,7 +2,7 @@
 
 ## Problem
 
-A replayed `ClientHello` costs its sender nothing, and the ingress about 1.3 ms. [Round-robin by address](bug-handshake-flood-delays-logons.md) kept other firms' logons moving,
+A replayed `ClientHello` costs its sender nothing, and the ingress about 1.3 ms. [Round-robin by address](bugs/handshake-flood-delays-logons.md) kept other firms' logons moving,
 but the flood could still use every handshake thread. The target is that the other firms' p99 rises by at most 20%.
 
 ## Options

@@ -13,7 +13,7 @@ joined two histories. In both cases the batch and sequence numbers were consecut
 One differing batch is missed with probability 2^-32. A plain CRC chain could lose a difference later with the same
 probability at each batch, so the previous hash is multiplied by an odd constant and added.
 
-A client can confirm the hash of a batch only by its successor, so [the replica does that first](bug-wrong-last-batch.md).
+A client can confirm the hash of a batch only by its successor, so [the replica does that first](bugs/wrong-last-batch.md).
 The hash makes such a defect loud; it does not replace the fix.
 
 Batches of format version 1 count as hash 0. Hashing them too would have made a replica that starts from a version 1

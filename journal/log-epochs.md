@@ -34,4 +34,4 @@ epoch also jumps by a random amount, since a restored backup is still matched by
 ## Limit
 
 If every disk is put back to an old snapshot of the same epoch, only an ingress or relay can tell the replicas. A log that ends
-before a reported commit does not lead, so the report need not beat the election. See [the rollback of every disk](bug-rollback-of-every-disk.md).
+before a reported commit does not lead, so the report need not beat the election. See [the rollback of every disk](bugs/rollback-of-every-disk.md).

@@ -8,11 +8,11 @@ the code of `1b1eaf5c`. The other verdicts come from the history.
 
 | Change | Finding | Now |
 |---|---|---|
-| `compensatesPathUpToCap` got zones (`c125b7eb`) | Fails: a firm beyond the median gets 700 µs of compensation, not 1,000 | `SustainedReleaseTest.compensatesFirmBeyondMedianDelay` covers [that bug](bug-distant-firms-are-later.md) |
-| `sweep` exempted hidden skews (`27f2f9fb`) | Fails in 6 of 11 such kinds of market | The exemption is gone, and [the bug](bug-hidden-skew.md) is open |
-| `overloadedWorkerFlagsNobody` lost its limit, and was deleted (`69888c3b`, `59d4ab6e`) | Its first form passes, with errors under 2 µs. Its last form, which delays every frame, flags a good clock at one of five settings | Both are in `MarketFitTest`; see [the bug](bug-good-clocks-are-flagged.md) |
-| `statusListsEveryGatewayAndNamesOutlier` moved to 1,870 orders a second (`bab8c62f`) | Fails: an honest gateway is an outlier | Restored, and [fixed](bug-periodic-orders-are-outliers.md) |
-| `late_accepted`, `declared_bound` and `early_release` were widened (`cb48806b`) | An allowance is sound only for the delayed gateway. The lead of market time was excused, although it is [a bug](bug-market-time-starts-off.md) | The allowance is that of the gateway and the time, and the lead that of the second. A lead is no violation, since offset host clocks cause one |
+| `compensatesPathUpToCap` got zones (`c125b7eb`) | Fails: a firm beyond the median gets 700 µs of compensation, not 1,000 | `SustainedReleaseTest.compensatesFirmBeyondMedianDelay` covers [that bug](bugs/distant-firms-are-later.md) |
+| `sweep` exempted hidden skews (`27f2f9fb`) | Fails in 6 of 11 such kinds of market | The exemption is gone, and [the bug](bugs/hidden-skew.md) is open |
+| `overloadedWorkerFlagsNobody` lost its limit, and was deleted (`69888c3b`, `59d4ab6e`) | Its first form passes, with errors under 2 µs. Its last form, which delays every frame, flags a good clock at one of five settings | Both are in `MarketFitTest`; see [the bug](bugs/good-clocks-are-flagged.md) |
+| `statusListsEveryGatewayAndNamesOutlier` moved to 1,870 orders a second (`bab8c62f`) | Fails: an honest gateway is an outlier | Restored, and [fixed](bugs/periodic-orders-are-outliers.md) |
+| `late_accepted`, `declared_bound` and `early_release` were widened (`cb48806b`) | An allowance is sound only for the delayed gateway. The lead of market time was excused, although it is [a bug](bugs/market-time-starts-off.md) | The allowance is that of the gateway and the time, and the lead that of the second. A lead is no violation, since offset host clocks cause one |
 
 ## These lost cover
 
@@ -68,8 +68,8 @@ checker between `e81c9a70` and `881b8f0b`. "Fails" and "passes" mean that the ol
 
 | Change | Finding | Now |
 |---|---|---|
-| `ResentOrderTest` has 1 s more load (`f604c398`) | Fails, and passes without that commit's wait for a disconnected worker. The wait refuses 6,302 punctual orders instead of 4,704. That is a [recorded cost](bug-refusals-after-long-outage.md), but the added load supplied other orders that met the assertion | The old form is the expected failure `acceptsRecentResentOrdersOfWorkerThatCrashedInOutage` |
-| `ControlServiceTest` starts a second replica (`5b3bd942`) | Fails. Requiring a majority for a new epoch is right. But in the old setting the node keeps a revoked token, and `firm revoke` counts it as confirmed | An expected failure shows [the bug](bug-previous-epoch-confirms-revocation.md) |
+| `ResentOrderTest` has 1 s more load (`f604c398`) | Fails, and passes without that commit's wait for a disconnected worker. The wait refuses 6,302 punctual orders instead of 4,704. That is a [recorded cost](bugs/refusals-after-long-outage.md), but the added load supplied other orders that met the assertion | The old form is the expected failure `acceptsRecentResentOrdersOfWorkerThatCrashedInOutage` |
+| `ControlServiceTest` starts a second replica (`5b3bd942`) | Fails. Requiring a majority for a new epoch is right. But in the old setting the node keeps a revoked token, and `firm revoke` counts it as confirmed | An expected failure shows [the bug](bugs/previous-epoch-confirms-revocation.md) |
 
 ### Changes that lost strictness
 
@@ -91,9 +91,9 @@ The old forms of all cluster tests in this table and the next passed in three ru
 | Python's test of a live batch skips batches without records (`587cb828`) | Read. It still requires an order's on-time delivery |
 | `DeliveryRecordTest` expects 50 events, not 100 | Fails. Each write now has a checksum, so a segment has 1,008 bytes, and only three fit into 4,000. The count is still exact, and the setting is an upper limit |
 | The guarantees say that an order can be "raised to the horizon" (`4811bf31`) | The condition covers only orders that arrived in their window, as `failures.md` already said. The new `ClosedWindowPropertyTest` submits an order that is stamped before a committed one, around seven kinds of fault. All of 1,400 runs refused it. It runs 175, and fails if a handover may raise every resent order |
-| `WrongLastBatchTest` expects no batch, not nine | Fails. It is a [recorded cost](bug-wrong-last-batch.md) of a fix. `WrongLogSuffixTest` requires the replay from a correct replica |
-| `ProvisionalSuspensionTest` lost two cases with five replicas | One lost replica passes, and is still tested. Two fail, which is a [known issue](bug-declare-lost-beside-suspension.md): that rule lost orders |
-| `RandomDeclarationRun` accepts one kind of refusal | Passes with the seeds of `ProvisionalSuspensionTest`. The exemption is limited to [a state in which recovery is unsafe](bug-declaration-run-expects-unsafe-recovery.md) |
+| `WrongLastBatchTest` expects no batch, not nine | Fails. It is a [recorded cost](bugs/wrong-last-batch.md) of a fix. `WrongLogSuffixTest` requires the replay from a correct replica |
+| `ProvisionalSuspensionTest` lost two cases with five replicas | One lost replica passes, and is still tested. Two fail, which is a [known issue](bugs/declare-lost-beside-suspension.md): that rule lost orders |
+| `RandomDeclarationRun` accepts one kind of refusal | Passes with the seeds of `ProvisionalSuspensionTest`. The exemption is limited to [a state in which recovery is unsafe](bugs/declaration-run-expects-unsafe-recovery.md) |
 | `UnconfirmedOutcomeTest` waits 50 rounds, not 10 | Fails with 64,626 of 162,000 outcomes, since resending is now paced. It still requires every outcome |
 | `ModelSizeTest` logs on all three gateways | Fails, since a gateway is now removed when its summaries end. The expected sets are unchanged |
 | Three cases left `OpenLogBugsTest` | Their assertions now pass, and they are ordinary tests elsewhere |

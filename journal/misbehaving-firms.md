@@ -34,7 +34,7 @@ against 4.1 and 6.8 ms in the runs that followed each without them; the window's
 A lower priority for handshakes was not built. Workers busy-poll, so it would starve the handshakes of a failover on
 exactly such a host. A limit for each source address belongs in the firewall in front of an ingress.
 
-A flood from one address [no longer precedes](bug-handshake-flood-delays-logons.md) the other firms' handshakes, and [has a budget](handshake-flood.md).
+A flood from one address [no longer precedes](bugs/handshake-flood-delays-logons.md) the other firms' handshakes, and [has a budget](handshake-flood.md).
 
 ## The reconnect loop
 

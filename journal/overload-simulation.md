@@ -39,8 +39,8 @@ the old connection as the standby, TLS resumption, and drains only into spare ca
 The six moves also occur without these events: gateways return to their preferred ingress after the cold start. The collapse ended within 1 s of the shortage, whereas the real one,
 whose CPUs stayed short, did not end.
 
-It also found [slow refusals that reach light senders](bug-slow-overload-refusals.md), [a drain under steal time](bug-steal-time-drains-relay.md), and
-[refusals at a mass reconnection](bug-ingress-cut-off-from-gateways.md).
+It also found [slow refusals that reach light senders](bugs/slow-overload-refusals.md), [a drain under steal time](bugs/steal-time-drains-relay.md), and
+[refusals at a mass reconnection](bugs/ingress-cut-off-from-gateways.md).
 
 ## Several lasting faults
 
@@ -49,8 +49,8 @@ It also found [slow refusals that reach light senders](bug-slow-overload-refusal
 
 | Cause | State |
 |---|---|
-| [A relay with a doubtful clock keeps its participants](bug-doubtful-relay-keeps-feeds.md) | Fixed |
-| [A client stays on a faulty link](bug-client-stays-on-faulty-link.md), in three forms | Open, so the seeds leave out the clients' links |
+| [A relay with a doubtful clock keeps its participants](bugs/doubtful-relay-keeps-feeds.md) | Fixed |
+| [A client stays on a faulty link](bugs/client-stays-on-faulty-link.md), in three forms | Open, so the seeds leave out the clients' links |
 
 With that fix and faults only between nodes, 245 of 245 seeds traded, the slowest after 8.8 s.
 

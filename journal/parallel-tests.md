@@ -84,7 +84,7 @@ them to the first compiler tier, with a stop-the-world collector, gained by itse
   of which `SuccessiveDiskLossTest` keeps four. A repetition beside other load stopped in the same way, and its logs show that
   no restarted replica had written a line when the benchmark gave up, 23 seconds after the last restart. The first start had taken 24 seconds
   to that line. The replicas were thus still starting. The original run, which kept no logs, also reported
-  [two `late_accepted` orders](bug-unlimited-raise-to-watermark.md).
+  [two `late_accepted` orders](bugs/unlimited-raise-to-watermark.md).
 - Under the same conditions, `PlantedBugTest.reportsEarlyKeysUnderWideClockBoundMissingReplayAndCrash` failed
   once: the report lacked the exit of the ingress that the test kills. The test found that process by the end of its
   command line, which the JDK truncates at 4,096 bytes, and this checkout had a longer path. It now reads `/proc`.

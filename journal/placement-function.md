@@ -4,8 +4,8 @@
 
 `IngressHealth`, `EdgeMonitor` and `LeaderMonitor` with `TransferHoldDown` each moved work by their own rules, at the same time, and forgot their actions
 with the term. Much of their code compensated for their own effects: load limits, displaced counts, zeroed delays. Five bugs were theirs:
-[steal time](bug-steal-time-drains-relay.md), [the load limit](bug-load-limit-keeps-slow-relay.md), [bandwidth](bug-leader-with-too-little-bandwidth.md),
-[a small delay](bug-successor-with-small-delay.md) and [half-open stripes](bug-half-open-stripe-connection.md). Between real hosts, one needless drain of an
+[steal time](bugs/steal-time-drains-relay.md), [the load limit](bugs/load-limit-keeps-slow-relay.md), [bandwidth](bugs/leader-with-too-little-bandwidth.md),
+[a small delay](bugs/successor-with-small-delay.md) and [half-open stripes](bugs/half-open-stripe-connection.md). Between real hosts, one needless drain of an
 edge [spread to 26 of 29 hosts](many-machines.md).
 
 ## Design

@@ -5,8 +5,8 @@
 0.3.0 recognized a rollback of every replica by horizons: an ingress stored the index and horizon of its last commit, and a replica
 compared them with a sample of each term. `kept_sequence` came from two binary searches for the first term that began after a lost
 commit's time. Time does not say which history an entry belongs to, and five known issues followed:
-[no witness but the ingresses](bug-rollback-of-every-disk.md), [a revoked firm's feed](bug-rollback-serves-revoked-firm.md),
-[a repeated epoch](bug-second-upgrade-repeats-epoch.md), and [`kept_sequence` both too low and too high](bug-stale-ingress-confirms-rollback.md).
+[no witness but the ingresses](bugs/rollback-of-every-disk.md), [a revoked firm's feed](bugs/rollback-serves-revoked-firm.md),
+[a repeated epoch](bugs/second-upgrade-repeats-epoch.md), and [`kept_sequence` both too low and too high](bugs/stale-ingress-confirms-rollback.md).
 A patch for the low value had caused a high one.
 
 ## Design

@@ -3,7 +3,7 @@
 ## Problem
 
 The 1 s of cancel on disconnect was a timer that started when the log closed a session, and ran whenever a leader did. It
-[ended live clients](bug-session-end-after-long-outage.md) that had nowhere to log on, and [started late](bug-no-session-end-without-ingress.md) for dead
+[ended live clients](bugs/session-end-after-long-outage.md) that had nowhere to log on, and [started late](bugs/no-session-end-without-ingress.md) for dead
 clients of a silent worker. Ten new cases of `SessionEndTest` failed on that code, and three of `test_standby.py`.
 
 ## Design

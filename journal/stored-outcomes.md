@@ -3,7 +3,7 @@
 ## Problem
 
 A confirmed outcome was gone for its gateway, although the log still held it. A client therefore had to know when its application
-had stored an outcome, which Python [could not](bug-python-wrapped-outcome.md).
+had stored an outcome, which Python [could not](bugs/python-wrapped-outcome.md).
 
 ## Finding a gateway's blocks
 

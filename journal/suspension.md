@@ -37,7 +37,7 @@ alone stored the record that resumes it. That log would be a floor that nobody c
 3. **The same, and the others must have confirmed a record of the leader's own term.** No violation.
    The code uses a fresh marker, which also keeps a leader with a hung disk from suspending the
    replica that is needed to replace it. But that model changed the suspensions in one record, and the
-   code [lost commits](bug-commit-during-resumption.md) in [two ways](bug-stale-suspension.md).
+   code [lost commits](bugs/commit-during-resumption.md) in [two ways](bugs/stale-suspension.md).
 4. **The same condition, but such a replica reports the committed part of its log** (chosen). The model
    has both records of a change, and also checks that a replica that may stand reaches every floor.
 

@@ -5,7 +5,8 @@ import java.util.Arrays;
 /**
  * Counts, for each second, the orders or batches under a promise that assumes spare capacity, and
  * those that missed it. The promise held only if none missed it. It is broken if the misses exceed
- * their limit repeatedly, and is otherwise not judged. See journal/bug-checks-pass-unserved-run.md.
+ * their limit repeatedly, and is otherwise not judged. See
+ * journal/bugs/checks-pass-unserved-run.md.
  */
 final class MissCounts {
   /** One stall that no counter shows, as in a hypervisor, can affect two successive seconds. */

@@ -18,8 +18,9 @@ class DocumentationLinkTest {
 
   static List<Path> listPages() throws IOException {
     try (Stream<Path> rootFiles = Files.list(Path.of(".."));
-        Stream<Path> manualFiles = Files.walk(Path.of("../docs"))) {
-      return Stream.concat(rootFiles, manualFiles)
+        Stream<Path> manualFiles = Files.walk(Path.of("../docs"));
+        Stream<Path> journalFiles = Files.walk(Path.of("../journal"))) {
+      return Stream.concat(rootFiles, Stream.concat(manualFiles, journalFiles))
           .filter(file -> file.toString().endsWith(".md"))
           .sorted()
           .toList();

@@ -27,7 +27,7 @@ class LostSegmentTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-segment-lost-on-every-replica.md")
+  @ExpectedFailure("journal/bugs/segment-lost-on-every-replica.md")
   void replicasBecomeReady() {
     cluster.runForMs(30_000);
 

@@ -16,7 +16,7 @@ class OpenLogBugsTest {
   private final List<SimulatedReplica> followers = cluster.listFollowers();
 
   @Test
-  @ExpectedFailure("journal/bug-suspended-replica-in-majority.md")
+  @ExpectedFailure("journal/bugs/suspended-replica-in-majority.md")
   void suspendedReplicaReplacesFailedLeaderWithoutOperator() {
     followers.getFirst().setPaused(true);
     cluster.runForMs(3000);
@@ -29,7 +29,7 @@ class OpenLogBugsTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-declare-lost-beside-suspension.md")
+  @ExpectedFailure("journal/bugs/declare-lost-beside-suspension.md")
   void replicasThatStoppedOneAtATimeRestartWithoutLostLeader() {
     for (SimulatedReplica follower : followers) {
       follower.crash();
@@ -45,7 +45,7 @@ class OpenLogBugsTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-rollback-of-every-disk.md")
+  @ExpectedFailure("journal/bugs/rollback-of-every-disk.md")
   void rollbackOfEveryDiskEndsEpoch() {
     long previousEpoch = leader.getLog().getEpoch();
     MemoryDisk oldDisk = leader.getDisk().createCopy();

@@ -78,7 +78,7 @@ class ProvisionalSuspensionTest {
   }
 
   /**
-   * Among five, such a quorum can omit a voter; see journal/bug-declare-lost-beside-suspension.md.
+   * Among five, such a quorum can omit a voter; see journal/bugs/declare-lost-beside-suspension.md.
    */
   @Test
   void suspendedReplicaOfFiveDoesNotSubstituteForLostOne() {
@@ -106,7 +106,7 @@ class ProvisionalSuspensionTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-declare-lost-beside-suspension.md")
+  @ExpectedFailure("journal/bugs/declare-lost-beside-suspension.md")
   void majorityRestartsWithoutOperatorDuringHalt() {
     stopOneAtATime(3);
 

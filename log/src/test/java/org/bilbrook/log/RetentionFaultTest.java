@@ -83,7 +83,7 @@ class RetentionFaultTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-raised-size-limit-blocks-backfill.md")
+  @ExpectedFailure("journal/bugs/raised-size-limit-blocks-backfill.md")
   void replicaWithoutExportIsReadyAfterOutageInWhichItsSizeLimitWasRaised() {
     assertReadyAfterOutageWithHigherLimit(false);
   }
@@ -237,13 +237,13 @@ class RetentionFaultTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-damage-under-higher-size-limit.md")
+  @ExpectedFailure("journal/bugs/damage-under-higher-size-limit.md")
   void replicaWithHigherLimitAndNoExportIsReadyAfterDamage() {
     assertReadyAfterDamageWithHigherLimit(false);
   }
 
   @Test
-  @ExpectedFailure("journal/bug-damage-under-higher-size-limit.md")
+  @ExpectedFailure("journal/bugs/damage-under-higher-size-limit.md")
   void replicaWithHigherLimitIsReadyAfterLossOfTwoSegments() {
     var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
     SimulatedReplica follower = cluster.listFollowers().getFirst();
@@ -292,13 +292,13 @@ class RetentionFaultTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-replacement-loses-unexported-segments.md")
+  @ExpectedFailure("journal/bugs/replacement-loses-unexported-segments.md")
   void retentionPassesUnavailableSegmentWhileReplicaIsDown() {
     assertRetentionPassesDamagedSegment(false, 1);
   }
 
   @Test
-  @ExpectedFailure("journal/bug-replacement-loses-unexported-segments.md")
+  @ExpectedFailure("journal/bugs/replacement-loses-unexported-segments.md")
   void retentionPassesTwoSegmentsThatNoReplicaCanSupply() {
     assertRetentionPassesDamagedSegment(true, 2);
   }

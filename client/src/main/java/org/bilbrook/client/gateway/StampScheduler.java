@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * Decides when a client's thread stamps the orders that were submitted without a stamp. It waits
  * for a punctual frame, because the slots may have closed without the gateway before a late one.
- * See journal/bug-punctual-orders-refused-without-fault.md.
+ * See journal/bugs/punctual-orders-refused-without-fault.md.
  */
 final class StampScheduler {
   private static final long MAX_FRAME_DELAY_NS = MICROSECONDS.toNanos(500);

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Replaces standard output with a non-blocking pipe. The JVM writes thread dumps and its report of
  * an exhausted heap there during a safepoint, so a blocked write would stop every thread and
- * prevent the exit. See journal/bug-exhausted-heap-with-blocked-output.md.
+ * prevent the exit. See journal/bugs/exhausted-heap-with-blocked-output.md.
  */
 public final class JvmOutput {
   private static final Logger LOG = LoggerFactory.getLogger(JvmOutput.class);

@@ -12,7 +12,7 @@ import org.bilbrook.core.clock.BackdatingDetector;
  * <p>The evidence is a frame between an order's stamp and its submission, which is rare if frames
  * are far apart. An audit shortens the frame interval for a few orders. It is due after one such
  * frame, or after orders that were old although they were sent at once. See
- * journal/bug-quiet-backdater.md.
+ * journal/bugs/quiet-backdater.md.
  */
 final class BackdatingAudit {
   /** The frame interval during an audit. */

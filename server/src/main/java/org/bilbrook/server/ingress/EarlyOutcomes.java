@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds an {@code Outcomes} message that arrives before its send time, and with it the rest of its
  * connection. The leader's clock has then jumped by less than its {@link VerifiedClock} notices,
- * and the outcomes may precede their release time. See journal/bug-leader-clock-jump.md.
+ * and the outcomes may precede their release time. See journal/bugs/leader-clock-jump.md.
  */
 final class EarlyOutcomes {
   private record Message(Connection connection, DirectBuffer content, long dueTimeNs) {}

@@ -16,7 +16,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * journal/window-closing.md.
  *
  * <p>If every gateway is late, the worker may be cut off from them. It then waits until they can
- * have left, and the leader hands them over. See journal/bug-ingress-cut-off-from-gateways.md.
+ * have left, and the leader hands them over. See journal/bugs/ingress-cut-off-from-gateways.md.
  */
 final class SlotCloser {
   /** Credit earned by a firm in each second. */

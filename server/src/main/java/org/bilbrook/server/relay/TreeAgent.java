@@ -301,7 +301,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   /**
    * A doubtful clock's bound counts twice toward the late mark: it postpones the key, and is the
    * uncertainty of its send time. The leader cannot decide this, since the fault that widens the
-   * bound often delays this relay's reports too. See journal/bug-doubtful-relay-keeps-feeds.md.
+   * bound often delays this relay's reports too. See journal/bugs/doubtful-relay-keeps-feeds.md.
    */
   private void reviewClock() {
     long boundNs = node.marketClock().getBoundNs();

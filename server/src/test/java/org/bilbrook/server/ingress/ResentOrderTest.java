@@ -96,7 +96,7 @@ class ResentOrderTest {
 
   /** The load ends with the outage, so all resent orders expire while the logon waits. */
   @Test
-  @ExpectedFailure("journal/bug-refusals-after-long-outage.md")
+  @ExpectedFailure("journal/bugs/refusals-after-long-outage.md")
   void acceptsRecentResentOrdersOfWorkerThatCrashedInOutage() {
     startHandoverAfterOutage();
 

@@ -111,7 +111,7 @@ class CpuShortageTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-ingress-cut-off-from-gateways.md")
+  @ExpectedFailure("journal/bugs/ingress-cut-off-from-gateways.md")
   void reconnectionOfEveryClientClosesNoWindow() {
     long startNs = run.simulation.getTimeNs();
     resetClientConnections();

@@ -108,7 +108,7 @@ class LastingFaultsTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-load-limit-keeps-slow-relay.md")
+  @ExpectedFailure("journal/bugs/load-limit-keeps-slow-relay.md")
   void participantsLeaveSlowRelayForOneThatHasRecovered() {
     ScriptedRun run = throttleRelaysInTurn();
 

@@ -20,13 +20,13 @@ class AvoidableCalibrationErrorTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bug-probabilities-on-uneven-paths.md")
+  @ExpectedFailure("journal/bugs/probabilities-on-uneven-paths.md")
   void smallMarketOnUnevenPathsIsNearlyIdeal() {
     assertNearlyIdeal(30, 100, 5);
   }
 
   @Test
-  @ExpectedFailure("journal/bug-probabilities-on-uneven-paths.md")
+  @ExpectedFailure("journal/bugs/probabilities-on-uneven-paths.md")
   void largeMarketOnVeryUnevenPathsIsNearlyIdeal() {
     assertNearlyIdeal(100, 200, 3);
   }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares one link's probes with a baseline that precedes them. A probe that is faster than the
  * path's minimum shows that either end's clock may have jumped, at once, while the {@link
- * OscillatorTracker} needs whole blocks. See journal/bug-false-bound-after-jump.md.
+ * OscillatorTracker} needs whole blocks. See journal/bugs/false-bound-after-jump.md.
  */
 final class JumpDetector {
   /** A baseline is used at 1 to 2 times this age, by which the trackers have followed a jump. */

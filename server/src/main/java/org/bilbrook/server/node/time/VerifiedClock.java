@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Market time for a thread that polls it and must not act early. A gap between two readings is a
  * stall of the thread or a jump of the host's clock, and only another host can tell which. Until
- * one has, this clock omits the gap. Not thread-safe. See journal/bug-leader-clock-jump.md.
+ * one has, this clock omits the gap. Not thread-safe. See journal/bugs/leader-clock-jump.md.
  */
 public final class VerifiedClock {
   /** Twice the sleep of an idle event loop. A shorter jump is not omitted. */

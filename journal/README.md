@@ -1,0 +1,133 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, and the choice. An entry describes the code
+at the time of its decision, and [the manual](../docs/README.md) describes the product today.
+
+[`bugs/`](bugs) has one file for each bug, with its cause, the attempts and the tests.
+
+## Clocks and ordering
+
+- [Estimating a gateway's clock offset](offset-estimation.md)
+- [What a clock probe measures](clock-evidence.md)
+- [One filter for each gateway's clock](clock-filter.md)
+- [Bounds on a firm's clock](client-clock-bounds.md)
+- [Declared bounds](declared-bounds.md)
+- [Telling path asymmetry from clock error](path-asymmetry.md)
+- [A whole zone's biased time source](zone-bias.md)
+- [Good clocks under congestion](congestion.md)
+- [Which calibration error is avoidable](calibration.md)
+- [Detecting backdating](backdating.md)
+- [The race penalty](race-penalty.md)
+- [Flags and penalties in a backlog](flags-in-backlogs.md)
+- [From probabilities to a total order](minimax-solver.md)
+- [The cost of ordering a batch](neighbour-pass.md)
+- [Market time](market-time.md)
+- [Following the offset between market time and the firms](market-offset.md)
+- [Keeping a gateway's sequence](handed-times.md)
+
+## Order entry
+
+- [A client's orders form one stream](order-streams.md)
+- [Moving gateways between ingresses](gateway-handover.md)
+- [A session end is one lease](session-lease.md)
+- [Outcomes from the log](stored-outcomes.md)
+- [A sequence limit replaces the confirmation timeout](confirmation-limit.md)
+- [How often gateways send frames](frame-interval.md)
+- [Frames as datagrams](datagram-frames.md)
+- [When a slot closes](window-closing.md)
+- [Where orders are sorted and where the model is applied](merge-at-leader.md)
+- [Making the leader's merge keep up](merge-layout.md)
+- [Bursts from `submit` and the Python client](client-bursts.md)
+- [Halting, and what a restore does to order entry](halt.md)
+
+## The log
+
+- [The consensus engine: SOFAJRaft against our own Raft](consensus-engine.md)
+- [Electing fast without electing needlessly](election-timing.md)
+- [The recovery gate](recovery-gate.md)
+- [Suspending a silent replica](suspension.md)
+- [The model of joint consensus](membership-model.md)
+- [Keeping uncommitted and undurable data out](log-durability.md)
+- [Epochs and the cluster's identity in the log](log-epochs.md)
+- [A running hash and an epoch in every batch](history-hash.md)
+- [Lineages, witnesses and commit receipts](rollback-witnesses.md)
+- [Replication over several flows](replication-flows.md)
+- [How segments are written](segment-writes.md)
+- [Every segment repeats its model and the firm registry](segment-context.md)
+- [Retention and export](retention.md)
+- [Recovering without hurting trading](recovery-load.md)
+- [Verifying and explaining a long history](audit.md)
+
+## Release and the feed
+
+- [What leaves at the release time](release-mechanism.md)
+- [Release time, send order and batch interval](release-schedule.md)
+- [Measuring a participant's path](path-compensation.md)
+- [Path compensation from the zone's median](zone-compensation.md)
+- [The shape of the relay tree](relay-tree.md)
+- [Stripes, and what happens when two parents are slow](stripes.md)
+- [Authenticating live ciphertext](ciphertext-digest.md)
+- [The spool, and catching up as the live stream](spool.md)
+- [Readers that fall behind](slow-readers.md)
+- [Which replaying reader goes first](replay-order.md)
+- [The cost of one delivery, and the tail of a large audience](fanout-cost.md)
+
+## Failures and overload
+
+- [The topology in the log](logged-topology.md)
+- [One placement function](placement-function.md)
+- [One endpoint selector](endpoint-selector.md)
+- [Detecting a slow node](peer-health.md)
+- [Replacing a slow leader](leader-health.md)
+- [Keeping one party from blocking or misleading a node](node-isolation.md)
+- [Why failovers refused orders](failover-refusals.md)
+- [What widened the spread in `fanout.toml`](failover-stalls.md)
+- [Rolling restart under load](rolling-restart.md)
+- [Refusing under overload, but not during a failover](overload.md)
+- [Keeping the queue short while load is shed](overload-control.md)
+- [Failure reactions that sustain an overload](overload-feedback.md)
+- [Which timeouts can go](timeout-removal.md)
+
+## Firms
+
+- [How firms reach every node](firm-registry.md)
+- [Bounding the state that a firm can grow](firm-state-limits.md)
+- [What a misbehaving firm costs the others](misbehaving-firms.md)
+- [Limiting the processor time of one address's handshakes](handshake-flood.md)
+- [One protocol break](protocol-break.md)
+
+## Runtime
+
+- [Transport: cost per message, and what idle threads do](transport.md)
+- [Giving polling threads their own CPUs](cpu-pinning.md)
+- [JVM options of a node](jvm-options.md)
+- [Taking load in a cold JVM](warm-up.md)
+- [Running a cluster on one machine without leftovers](local-cluster.md)
+- [A whole cluster on two cores](small-hosts.md)
+- [A full restart on two cores](small-host-restart.md)
+
+## Tests
+
+- [Simulating the whole system](system-simulation.md)
+- [Simulating CPU shortage and several lasting faults](overload-simulation.md)
+- [Some simulation seeds report a late mark before the first fault](simulation-first-late-mark.md)
+- [Checking every order without disturbing the run](checker.md)
+- [Participants do their own work, and the checker runs after the load](deferred-check.md)
+- [The black-box acceptance check](acceptance-check.md)
+- [Checking the commands and runbooks as an operator](operator-checks.md)
+- [Injecting faults without distorting the run](fault-injection.md)
+- [Injecting path delays and network faults](delay-injection.md)
+- [Review of loosened tests and checks](loosened-checks.md)
+- [Parallel tests](parallel-tests.md)
+
+## Benchmarks
+
+- [The baseline](baseline.md)
+- [Tuning the peer](peer.md)
+- [The load generator's threads](load-threads.md)
+- [Load from several machines](distributed-load.md)
+- [The first runs on many machines](many-machines.md)
+- [Rates and shapes beyond the peak](headroom.md)
+- [The peak rate on one machine regressed](peak-regression.md)
+- [What the fixes of 0.3.0 cost at the peak rate](cost-of-fixes.md)
+- [The figures of 0.1.0](figures-0.1.0.md)

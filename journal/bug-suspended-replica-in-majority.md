@@ -1,26 +1,0 @@
-# Two live replicas of three do not trade if one is suspended
-
-A [limit in principle](../docs/concepts/limits.md#a-majority-that-needs-a-suspended-replica), whose bound `SuspensionLimitTest` checks. Known from the [design of suspension](suspension.md).
-
-**Symptom.** C is suspended, A fails, and C returns. B and C elect no leader until A returns.
-
-**No automatic fix keeps the other promises.** Suppose that B and C commit an order. Then C stops, B is put back to its disk
-from before that commit, and A returns. Only one disk is damaged, so the order must survive. But A and B hold exactly what
-they would hold had C never returned, and in that case they must restart without C. They cannot tell the two apart, so they
-would lose the order.
-
-[Copying records without a leader](bug-hung-replica-holds-floor.md#durable-records-on-the-hung-replica) does not help: the
-record that resumes C must reach the disk of A, or A would still restart without C.
-
-Without suspension B and C could trade, but no replica could restart while another is down. That is the commoner case.
-
-[Witnesses](rollback-witnesses.md) do not decide it either: they lag a commit, and may all be down.
-
-**Remedy.** Bring A back, on an empty disk if need be. `log declare-lost` helps only if the suspension is
-[provisional](bug-declare-lost-beside-suspension.md). Even then C cannot substitute automatically: A may be only cut off, and
-would confirm the suspension to a rolled-back B.
-
-**Not explained.** In one of four runs, a leader that was paused for 1.9 s was not replaced. That was not reproduced. A
-suspended follower or the [priority among pre-votes](bug-pre-vote-priority.md) would each cause it.
-
-**Test.** `OpenLogBugsTest.suspendedReplicaReplacesFailedLeaderWithoutOperator`.

@@ -1,30 +1,0 @@
-# Win ratios of 0.45 to 1.89 on even paths
-
-`sweep --case` missed its win ratios of 0.7 to 1.3 for clocks that drift or step (`--seed 3001 --markets 4`). It was not sampling noise: with true offsets, the same
-races gave 0.92 to 1.09. Nor was it the drift or the step. Each clock's residual over time showed two causes.
-
-## A logon just before the end of a block
-
-The session's first block then had one or two probes, so its floors started with a deviation of 300 µs. That stayed in the slew's deviation for seconds, and a clock that
-had moved was penalized for it by 30 to 150 µs. **Fixed:** the first block waits up to 0.2 s for three transits in each direction.
-`ClockHistoryTest.logonJustBeforeEndOfBlockLeavesSlewPrecise` failed before. Making the recent delay follow the first blocks at once gained nothing.
-
-## The largest group's mean error
-
-In one market the 59 ordinary clocks were 4 µs fast on average, by chance. Their group defines the centres, so the precise clocks' group appeared skewed by six of its own standard
-errors, and won up to twice its share, with or without an event. **Fixed:** a skew is the difference of two groups' means, and has both variances. `GroupSkewTest` failed before.
-
-## Result
-
-80 clocks in eight markets each of `drift-logons` and `step-logons`, from seed 3001. The ratios are relative to those with true offsets.
-
-| | Time over 10 µs from the clock's median residual | Win ratios | Outside 0.7 to 1.3 |
-|---|---|---|---|
-| Before | 5.5% | 0.08 to 1.99 | 15 |
-| First fix | 0.1% | 0.57 to 1.99 | 11 |
-| Both | 0.1% | 0.61 to 1.52 | 3 |
-
-On other markets (`--seed 4001 --markets 4`), both fixes raised the accuracy of `even-no-report` by 1.2 points, and lowered none of ten other cases by over 0.1.
-
-The target is still missed. The races span 20 µs, so a steady residual of 3 µs moves a ratio by about 0.4, and healthy clocks of the same markets range from 0.65 to 1.53. A mean error of that
-size has the probes of [a zone's uneven path](../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path). The three remaining clocks were not traced.

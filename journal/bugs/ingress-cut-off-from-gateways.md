@@ -1,0 +1,21 @@
+# Orders are refused when an ingress loses only its gateways
+
+Found by an independent model tester who checked a record of the clients' requests. A cut of 1 s between one ingress and its gateways refused 1,829 orders.
+
+**Cause.** The worker still reaches the leader. It waits `max_shared_stall` for its silent gateways and then closes their slots. The gateways
+leave after `silence_timeout`, which is longer, and the leader grants no handover from a healthy worker.
+
+**A failed attempt.** A worker whose gateways were all late, and of at least four firms, waited up to twice `silence_timeout`. The leader then
+handed the gateways over, and the test passed. But four firms that only withheld their frames for 230 ms delayed the others by 234 ms in a
+simulation, instead of 79 ms, which exceeds `max_shared_stall`.
+
+The worker sees the same as when those firms stall on purpose. Holding their slots until they have moved would let
+any four firms stop the market for that long and [backdate](unflagged-backdating.md) by as much, at will.
+
+**Fix.** That attempt is back, with a budget: a worker does it at most once a minute, so firms that have a worker to themselves gain no more than one ingress failure
+a minute. It reports the state to the leader, which then hands over the gateways that log on elsewhere. Nobody is told to move, so gateways that were only paused stay.
+
+**A mass reconnection is a [limit in principle](../../docs/concepts/limits.md#gateways-that-all-fall-silent).** When every client's connections were reset in the CPU simulation, 23% of the next half second's orders
+were refused as `WINDOW_CLOSED`. `CpuShortageTest.reconnectionOfEveryClientClosesNoWindow` is expected to fail.
+
+**Test.** `FailureHandoverTest.refusesNothingWhenIngressLosesOnlyItsGateways` failed before the fix.

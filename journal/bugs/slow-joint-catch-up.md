@@ -1,0 +1,30 @@
+# Open: participants that fall behind together at the peak rate catch up slowly
+
+## Symptom
+
+Found by a model that ran the benchmark at the peak rate. When all 32 participants were behind, their lag fell by 0.13 s
+a second. At half that rate they catch up.
+
+## Cause
+
+In [the profile](../peak-regression.md), the benchmark's four participant threads were the limit, at about 800 MB/s each
+for eight feeds. `replay_rate_bytes` is over ten times the feed, so it is not the cause. Whether the relays are fast
+enough for 32 participants with a thread each has not been measured.
+
+That capacity explains the figure: 100 MB/s for each feed of 88 MB/s leaves 0.136 s a second. In simulation, 32 participants whose links
+carry 1.125 and 2 times the feed read 1.129 and 2.007 times its batches, so no timeout, priority or rate limit holds them back.
+
+## Fix
+
+None. It needs more capacity or faster code, not a change of logic.
+
+## Cost
+
+None.
+
+## Test
+
+No expected-failure test, because the simulation shows no broken promise. A participant is promised an exact replay, and to become
+live again if it reads faster than the feed, but no rate. A lag that falls by 0.13 s a second meets that. The limit is CPU time:
+virtual time does not pass while a thread computes, and a test in real time would depend on the host.
+`CatchUpTest.catchesUpTogetherWithAllSpareCapacity` covers the logic.
