@@ -9,7 +9,7 @@ import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 
-/** The correct behaviour for each open bug of consensus. */
+/** The correct behaviour for each open bug of consensus, and for its two limits in principle. */
 class OpenLogBugsTest {
   private final SimulatedLogCluster cluster = SimulatedLogCluster.startCluster(3, SETTINGS);
   private final SimulatedReplica leader = cluster.findLeader();

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +138,20 @@ class ClockLimitTest {
     assertEquals(0, gateway.violationCount);
     assertEquals(0, gateway.maxResidualUs, Math.abs(jumpUs) + NOISE_US);
     assertEquals(0, (double) gateway.estimator.getCorrectionNs(), 1e3 * NOISE_US);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/small-ingress-jump-flags-good-clocks.md")
+  void jumpOfIngressClockDoesNotFlagWorkersOnlyFirm() {
+    gateway.uplinkUs = timeS -> 60;
+    gateway.downlinkUs = timeS -> 60;
+    market.logOn(gateway, 1);
+    runWarmUp();
+
+    gateway.nodeErrorNs = 500_000;
+    market.runFor(1);
+
+    assertEquals(ClockStatus.HEALTHY, gateway.estimator.getStatus());
   }
 
   /**
