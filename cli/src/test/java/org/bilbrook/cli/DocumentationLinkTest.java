@@ -14,12 +14,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class DocumentationLinkTest {
+  /** The repository, or the unpacked release archive in {@code bin/test-part archive}. */
+  private static final Path ROOT = Path.of(System.getProperty("documentation.root", ".."));
+
   private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^):#]*)(?:#([^)]+))?\\)");
 
   static List<Path> listPages() throws IOException {
-    try (Stream<Path> rootFiles = Files.list(Path.of(".."));
-        Stream<Path> manualFiles = Files.walk(Path.of("../docs"));
-        Stream<Path> journalFiles = Files.walk(Path.of("../journal"))) {
+    try (Stream<Path> rootFiles = Files.list(ROOT);
+        Stream<Path> manualFiles = Files.walk(ROOT.resolve("docs"));
+        Stream<Path> journalFiles = Files.walk(ROOT.resolve("journal"))) {
       return Stream.concat(rootFiles, Stream.concat(manualFiles, journalFiles))
           .filter(file -> file.toString().endsWith(".md"))
           .sorted()
