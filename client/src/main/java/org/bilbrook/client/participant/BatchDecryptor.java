@@ -1,15 +1,25 @@
 package org.bilbrook.client.participant;
 
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.MessageSeal;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The cipher and codecs of one thread, which its embedded clients may have in common. It holds no
- * batch and no result: each client stores, authenticates and decrypts its own.
+ * The cipher, batch buffers and latest model of one thread. Embedded clients on the same thread
+ * share an instance, which keeps these in the processor's cache. The digest of ciphertexts that are
+ * equal in every byte is computed once. Each client receives every batch, compares that digest with
+ * its own key's, and decrypts.
  */
 public final class BatchDecryptor {
 
@@ -18,10 +28,52 @@ public final class BatchDecryptor {
   final KeyDecoder keyDecoder = new KeyDecoder();
   final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
   final CiphertextDecoder ciphertextDecoder = new CiphertextDecoder();
-  final BatchCipher cipher = new BatchCipher();
+  final SharedBufferPool ciphertexts = new SharedBufferPool();
+  private final BatchCipher cipher;
+  private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
+  private final BatchView batch = new BatchView();
+  private @Nullable PublishedModel latestModel;
 
   /** Creates a decryptor. The first call in a process takes a fraction of a second. */
   public BatchDecryptor() {
+    this(BatchCipher.createSha256());
+  }
+
+  /** Uses the given implementation of SHA-256, which is a client's largest cost. */
+  public BatchDecryptor(MessageDigest sha256) {
+    cipher = new BatchCipher(sha256);
     BatchCipher.warmUp();
+  }
+
+  /** Computes the digest on arrival, which keeps it out of the time between key and delivery. */
+  SharedBuffer storeCiphertext(long batchNumber, DirectBuffer buffer, int offset, int length) {
+    SharedBuffer ciphertext = ciphertexts.acquireBuffer(batchNumber, buffer, offset, length);
+    ciphertext.computeDigest(cipher);
+    return ciphertext;
+  }
+
+  /** Returns whether {@code pending} has the ciphertext whose digest its key names. */
+  boolean isAuthentic(PendingBatch pending) {
+    return pending.ciphertext != null
+        && Arrays.equals(pending.digest, pending.ciphertext.computeDigest(cipher));
+  }
+
+  /** Decrypts an authentic batch into a view that is valid until the next call. */
+  BatchView decryptBatch(PendingBatch pending) {
+    SharedBuffer ciphertext = Objects.requireNonNull(pending.ciphertext);
+    int length = ciphertext.getLength();
+    plaintext.checkLimit(length);
+    if (!cipher.decryptBatch(pending.key, ciphertext.getBytes(), length, plaintext.byteArray())) {
+      throw new FormatException("the key of batch " + ciphertext.getId() + " does not decrypt it");
+    }
+    return batch.wrap(plaintext, 0, length - BatchCipher.TAG_LENGTH);
+  }
+
+  /** Returns the model that {@code carrier} carries, copying it only once per thread. */
+  PublishedModel internModel(BatchView carrier) {
+    if (latestModel == null || !latestModel.isCarriedBy(carrier)) {
+      latestModel = new PublishedModel(carrier);
+    }
+    return latestModel;
   }
 }

@@ -9,6 +9,8 @@ final class FeedHistory {
   /** Value of {@link #getNextBatchNumber} until a relay has located the start. */
   static final long NOT_LOCATED = 0;
 
+  private final BatchDecryptor decryptor;
+
   /** {@link ParticipantSettings#LIVE_END} only until the first {@link #onLocated}. */
   private long startSequence;
 
@@ -23,7 +25,8 @@ final class FeedHistory {
   private long modelVersion;
   private @Nullable PublishedModel model;
 
-  FeedHistory(ParticipantSettings settings) {
+  FeedHistory(ParticipantSettings settings, BatchDecryptor decryptor) {
+    this.decryptor = decryptor;
     startSequence = settings.startSequence();
     nextSequence = startSequence;
     FeedPosition position = settings.startPosition();
@@ -110,7 +113,7 @@ final class FeedHistory {
   void adoptModel(BatchView batch) {
     if (batch.hasModel()) {
       modelVersion = batch.getBatchNumber();
-      model = new PublishedModel(batch);
+      model = decryptor.internModel(batch);
     }
   }
 

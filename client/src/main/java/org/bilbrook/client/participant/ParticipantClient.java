@@ -34,7 +34,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
    * Creates an embedded client, which connects in its first {@link #doWork}.
    *
    * @param network also supplies the monotonic clock; the client does not close it
-   * @param decryptor used only on this client's thread
+   * @param decryptor shared by the clients of one thread
    */
   public ParticipantClient(
       Credentials credentials,
@@ -48,7 +48,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
     firm = credentials.firm();
     this.network = network;
-    history = new FeedHistory(settings);
+    history = new FeedHistory(settings, decryptor);
     reporter =
         new FeedReporter(settings, network.getClock(), history, listener, this::closeConnections);
     connector = new RelayConnector(credentials, settings, network, decryptor, history, reporter);

@@ -1,21 +1,14 @@
 package org.bilbrook.client.participant;
 
-import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
+import org.jspecify.annotations.Nullable;
 
 /** The ciphertext and the key of one batch, which may arrive in either order. Reusable. */
 final class PendingBatch {
   final byte[] key = new byte[BatchCipher.KEY_LENGTH];
   final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
-
-  /** The digest of {@link #ciphertext}; {@link #digest} is the one that the key names. */
-  final byte[] computedDigest = new byte[BatchCipher.DIGEST_LENGTH];
-
-  final ExpandableArrayBuffer ciphertext = new ExpandableArrayBuffer();
-  int ciphertextLength;
-  boolean hasCiphertext;
-  long batchNumber;
+  @Nullable SharedBuffer ciphertext;
   boolean hasKey;
   long hash;
   long releaseTimeNs;

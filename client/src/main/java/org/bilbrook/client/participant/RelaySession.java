@@ -103,7 +103,7 @@ final class RelaySession {
     relayClock =
         new RelayClock(
             context.settings().clockSource(), clock, context.network().getUnslewedClock());
-    pending = new PendingBatches(decryptor.cipher);
+    pending = new PendingBatches(decryptor);
     lastProgressTimeNs = clock.nanoTime();
     lastCiphertextTimeNs = lastProgressTimeNs;
   }
@@ -218,7 +218,7 @@ final class RelaySession {
       throw new FormatException("the ciphertext of batch " + key.batchNumber() + " was altered");
     }
     if (batch != null && key.flags().modelOnly()) {
-      history.adoptModel(pending.decryptBatch(batch));
+      history.adoptModel(decryptor.decryptBatch(batch));
       pending.removeBatch(key.batchNumber());
     }
     deliverBatches();
@@ -277,7 +277,7 @@ final class RelaySession {
   }
 
   private void deliverBatch(PendingBatch key) {
-    BatchView batch = pending.decryptBatch(key);
+    BatchView batch = decryptor.decryptBatch(key);
     FeedException error = history.verifyBatch(batch, key, epoch, isResultsOnly);
     if (error != null) {
       context.observer().onError(error);

@@ -1,8 +1,7 @@
 package org.bilbrook.client.participant;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
-import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -39,16 +38,17 @@ class FeedVectorTest {
 
   @Test
   void decryptsBatchUnlessAltered() throws IOException {
-    var pending = new PendingBatches(new BatchCipher());
-    pending.addKey(readMessage("Key", new KeyDecoder()));
+    var key = new PendingBatch();
+    key.setKey(readMessage("Key", new KeyDecoder()));
     long id = readMessage("Ciphertext", new CiphertextDecoder()).batchNumber();
     int length = codec.getBodyLength();
-    pending.addCiphertext(id, codec.getMessage(), codec.getBodyOffset(), length);
+    var decryptor = new BatchDecryptor();
+    key.ciphertext =
+        decryptor.storeCiphertext(id, codec.getMessage(), codec.getBodyOffset(), length);
 
-    PendingBatch key = pending.findCompleteBatch(id);
+    BatchView batch = decryptor.decryptBatch(key);
 
-    assertNotNull(key);
-    BatchView batch = pending.decryptBatch(key);
+    assertTrue(decryptor.isAuthentic(key));
     assertEquals(readVector("Batch"), new UnsafeBuffer(batch.getBuffer(), 0, batch.getLength()));
     assertEquals(
         List.of(batch.computeHash(), 5L, 2000L, 30, 4, true),
@@ -66,8 +66,8 @@ class FeedVectorTest {
     new BatchCipher()
         .encryptBatch(
             key.key, new byte[batch.getLength()], batch.getLength(), substitute.byteArray(), 0);
-    pending.addCiphertext(id, substitute, 0, length);
-    assertNull(pending.findCompleteBatch(id));
+    key.ciphertext = decryptor.storeCiphertext(id, substitute, 0, length);
+    assertFalse(decryptor.isAuthentic(key));
   }
 
   @Test
