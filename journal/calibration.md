@@ -30,8 +30,18 @@ Offline, on the 119 tuning kinds:
 **Chosen:** the first two changes and converged shares, with a prior of two firms. With one, noise in the paths' variance decides the shares:
 `uneven-200-no-report` rose from 0.053 to 0.082, although `vms-ptp-no-report` fell from 0.154 to 0.073. The smaller asymmetry made both worse.
 
+## Result
+
+Seeds that were not used for tuning, before and after. The second figure includes a correction of the test for a group's skew.
+
+| | Median error | Worst | Kinds over 0.08 | The same, pooled | Of those, overconfident |
+|---|---|---|---|---|---|
+| `sweep --kinds 30`, seeds 51 and 52 | 0.073, 0.071 | 0.345, 0.344 | 26, 24 | 21, 15 | 7, 2 |
+| `sweep --case '*' --seed 5001 --markets 3` | 0.044, 0.047 | 0.239, 0.189 | 3, 3 | 2, 2 | 1, 1 |
+
 ## What failed
 
+- **Moving the offset by a whole deviation** under the 20% quantile inflated a centre's variance by 1.4, and the named cases' median from 0.053 to 0.060.
 - **Averaging over hypotheses** (two classes of clock, constant or proportional to the reports, and an uncertain path variance) was expected to remove most of the error.
   Its priors moved error between accurate and wide clocks, and it needed 150 more lines.
 - **Publishing the posterior's shape** instead of a normal lowered that prototype's mean pooled error from 0.104 to 0.101, and its overconfident kinds from 13 to 8 of 60. It needs a new summary format.
