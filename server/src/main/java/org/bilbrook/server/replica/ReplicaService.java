@@ -58,7 +58,8 @@ public final class ReplicaService {
             outcomeQueries,
             modelExecutor,
             startOrderingThread(context));
-    PlacementService.start(context, log, sequencer, distributor);
+    PlacementService.start(
+        context, log, sequencer::isLeader, sequencer::getIngressReports, distributor);
     return sequencer;
   }
 

@@ -66,7 +66,8 @@ final class ReplicaHost extends ServiceHost {
             outcomeQueries,
             Runnable::run,
             Runnable::run);
-    PlacementService.start(getContext(), replica, sequencer, distributor);
+    PlacementService.start(
+        getContext(), replica, sequencer::isLeader, sequencer::getIngressReports, distributor);
     startRegistryPublisher();
     createNetwork().addAgent(new LogTailer(this, replica.openReader()));
   }

@@ -64,7 +64,7 @@ final class IdealEstimator {
 
   private void simulateMarket() {
     int count = kind.gatewayCount();
-    int[] errorsUs = drawErrorsUs(PRIORS[kind.clocks().ordinal()], count);
+    int[] errorsUs = drawErrorsUs(createPrior(kind.clocks()), count);
     double[][] likelihoods =
         Arrays.stream(errorsUs).mapToObj(this::drawLikelihoods).toArray(double[][]::new);
     double[][] posteriors = computePosteriors(likelihoods);
@@ -93,7 +93,9 @@ final class IdealEstimator {
   private double[] drawLikelihoods(int trueErrorUs) {
     // Half the difference of two uniform delays is triangular.
     double limitUs = kind.delaySpanUs() / 2.0;
-    double baselineUs = trueErrorUs + limitUs * (random.nextDouble() - random.nextDouble());
+    double uplinkShare = random.nextDouble();
+    double downlinkShare = random.nextDouble();
+    double baselineUs = trueErrorUs + limitUs * (uplinkShare - downlinkShare);
     return Arrays.stream(ERRORS_US)
         .mapToDouble(errorUs -> Math.max(1e-9, 1 - Math.abs(baselineUs - errorUs) / limitUs))
         .toArray();

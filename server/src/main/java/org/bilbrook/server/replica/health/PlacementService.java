@@ -2,6 +2,8 @@ package org.bilbrook.server.replica.health;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.core.health.NodeGroup;
 import org.bilbrook.core.health.NodeReport;
@@ -17,7 +19,6 @@ import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
-import org.bilbrook.server.replica.Sequencer;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.ScheduledAgent;
@@ -37,7 +38,8 @@ public final class PlacementService implements ScheduledAgent {
   private final MarketClock marketClock;
   private final LogReplica log;
   private final PeerTable peers;
-  private final Sequencer sequencer;
+  private final BooleanSupplier isLeader;
+  private final Supplier<List<NodeReport>> ingressReports;
   private final BatchDistributor distributor;
   private final HealthSampler sampler;
   private final ReplicaComparison replicas;
@@ -50,12 +52,14 @@ public final class PlacementService implements ScheduledAgent {
   private PlacementService(
       NodeContext context,
       LogReplica log,
-      Sequencer sequencer,
+      BooleanSupplier isLeader,
+      Supplier<List<NodeReport>> ingressReports,
       BatchDistributor distributor,
       NanoClock clock) {
     this.clock = clock;
     this.log = log;
-    this.sequencer = sequencer;
+    this.isLeader = isLeader;
+    this.ingressReports = ingressReports;
     this.distributor = distributor;
     marketClock = context.getMarketClock();
     peers = context.getPeerTable();
@@ -73,9 +77,15 @@ public final class PlacementService implements ScheduledAgent {
 
   /** Starts the service on a thread of its own, which no load on the replica can delay. */
   public static void start(
-      NodeContext context, LogReplica log, Sequencer sequencer, BatchDistributor distributor) {
+      NodeContext context,
+      LogReplica log,
+      BooleanSupplier isLeader,
+      Supplier<List<NodeReport>> ingressReports,
+      BatchDistributor distributor) {
     Network network = context.createNetwork();
-    var service = new PlacementService(context, log, sequencer, distributor, network.getClock());
+    var service =
+        new PlacementService(
+            context, log, isLeader, ingressReports, distributor, network.getClock());
     context.startEventLoop(service.roleName(), network, IdlePolicy.BLOCKING, List.of(service));
     context.addStatus(DISCONNECTED_SECTION, service.sampler::listDisconnectedNames);
     context.addStatus("slow_measures", () -> service.slowMeasures);
@@ -130,13 +140,13 @@ public final class PlacementService implements ScheduledAgent {
   /** A transfer needs no commit, which a slow leader may never make, so the successor logs it. */
   private void placeWork(LogStatus status, long marketTimeNs) {
     List<NodeReport> reports = new ArrayList<>(leader.listReports(status));
-    if (sequencer.isLeader()) {
+    if (isLeader.getAsBoolean()) {
       NodeReport predecessor = marketClock.isSynchronized() ? leader.pollSlowPredecessor() : null;
       if (predecessor != null) {
         executor.submitAction(
             executor.createPlacement(List.of(), marketTimeNs).createTransfer(predecessor));
       }
-      reports.addAll(sequencer.getIngressReports());
+      reports.addAll(ingressReports.get());
       reports.addAll(distributor.getEdgeReports());
     }
     Decision transfer = executor.placeWork(reports, marketTimeNs);
