@@ -31,8 +31,12 @@ An address from which two firms have logged on has no limit, because a flood wou
 A first attempt used `wrong_token_per_second = 400`. Its clients' own handshakes saturated the 4 CPUs, and p99 was 1,100 ms before and 692 ms after.
 The benchmark's misbehaving firms now have their own loopback addresses; on the honest firms' address they would have no limit.
 
+## Relays
+
+A relay worker uses the same budget. An ingress also limits each gateway's logons, and a relay had no such limit, so a firm with a valid token would have been
+refunded for a flood. Its logons are refunded for the first 1,024, and then 10 a second. `RelayLimitsTest` floods a worker with and without a token.
+
 ## What remains
 
 - The first 1,024 connections at each worker are not limited, so the low rates of `misbehaving-firms.toml` mostly are not either.
 - An accept and its reset run on the worker's thread, at most 8 in a duty cycle. A faster flood needs a firewall.
-- Relays have no such budget.

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.bilbrook.core.clock.BackdatingDetector;
+import org.bilbrook.server.node.limits.TokenBucket;
 
 /**
  * Derives each session's frames and replies from the market's frame interval.

@@ -21,6 +21,7 @@ import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
+import org.bilbrook.server.node.limits.ConnectionBudget;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;

@@ -1,6 +1,7 @@
 package org.bilbrook.server.ingress;
 
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.limits.TokenBucket;
 
 /** The rate limits of one gateway. They outlive its sessions, so reconnecting resets none. */
 final class GatewayLimits {

@@ -12,6 +12,7 @@ import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.node.limits.TokenBucket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.ArrayListUtil;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.bilbrook.server.node.limits.TokenBucket;
 
 /**
  * Closes a slot when the watermark of every awaited gateway has passed it.

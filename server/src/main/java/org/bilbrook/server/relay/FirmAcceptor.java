@@ -1,7 +1,9 @@
 package org.bilbrook.server.relay;
 
+import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.feed.FeedCodec;
@@ -11,8 +13,11 @@ import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
+import org.bilbrook.server.node.limits.ConnectionBudget;
+import org.bilbrook.server.node.limits.TokenBucket;
 import org.bilbrook.server.node.release.LogonTimer;
 import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Security;
@@ -20,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Authenticates the participants that connect to one worker. */
-final class FirmAcceptor implements ConnectionHandler {
+final class FirmAcceptor implements Acceptor, ConnectionHandler {
   /** Must set the connection's handler, or reject it. */
   interface LogonListener {
     void onLogon(Connection connection, Firm firm, boolean isStandby);
@@ -28,6 +33,11 @@ final class FirmAcceptor implements ConnectionHandler {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FirmAcceptor.class);
 
+  /** A firm's further logons are not refunded, or a valid token would allow a flood. */
+  private static final int REFUNDED_LOGONS_PER_SECOND = 10;
+
+  private final ConnectionBudget budget = new ConnectionBudget();
+  private final Int2ObjectHashMap<TokenBucket> refundsByFirmId = new Int2ObjectHashMap<>();
   private final TreeNode node;
   private final RelayState state;
   private final Supplier<FirmRegistry> registrySupplier;
@@ -46,10 +56,7 @@ final class FirmAcceptor implements ConnectionHandler {
     this.registrySupplier = registrySupplier;
     this.listener = listener;
     node.network()
-        .listen(
-            node.config().getBindAddress(port),
-            Security.forServer(node.tlsMaterial()),
-            this::acceptConnection);
+        .listen(node.config().getBindAddress(port), Security.forServer(node.tlsMaterial()), this);
   }
 
   /** Tells the peer why the connection ends, and closes it. */
@@ -66,7 +73,13 @@ final class FirmAcceptor implements ConnectionHandler {
     logonTimer.closeExpired(nowNs);
   }
 
-  private ConnectionHandler acceptConnection(Connection connection) {
+  @Override
+  public boolean admitConnection(InetSocketAddress remoteAddress) {
+    return budget.admitConnection(remoteAddress, node.getMonotonicTimeNs());
+  }
+
+  @Override
+  public ConnectionHandler accept(Connection connection) {
     logonTimer.add(connection, node.getMonotonicTimeNs());
     return this;
   }
@@ -105,12 +118,11 @@ final class FirmAcceptor implements ConnectionHandler {
     FirmRegistry registry = registrySupplier.get();
     Firm firm = registry.authenticateFirm(firmName, token);
     if (!registry.isLoaded()) {
-      rejectConnection(
-          connection, Status.UNAVAILABLE, "the relay has not loaded the list of firms");
+      rejectAsUnavailable(connection, "the relay has not loaded the list of firms");
     } else if (registry.hasLostCommit()) {
-      rejectConnection(connection, Status.UNAVAILABLE, FirmRegistry.LOST_COMMIT_REASON);
+      rejectAsUnavailable(connection, FirmRegistry.LOST_COMMIT_REASON);
     } else if (!registry.isConfirmed()) {
-      rejectConnection(connection, Status.UNAVAILABLE, FirmRegistry.UNCONFIRMED_REASON);
+      rejectAsUnavailable(connection, FirmRegistry.UNCONFIRMED_REASON);
     } else if (firm == null) {
       LOGGER.info(
           "refused the credentials of the participant at {}", connection.getRemoteAddress());
@@ -119,8 +131,28 @@ final class FirmAcceptor implements ConnectionHandler {
       rejectCredentials(connection, "firm " + firmName + " is not a participant");
     } else {
       logonTimer.remove(connection);
+      refundLogon(connection, firm);
       listener.onLogon(connection, firm, isStandby);
     }
+  }
+
+  private void refundLogon(Connection connection, Firm firm) {
+    long nowNs = node.getMonotonicTimeNs();
+    TokenBucket refunds =
+        refundsByFirmId.computeIfAbsent(
+            firm.id(),
+            _ ->
+                new TokenBucket(
+                    REFUNDED_LOGONS_PER_SECOND, ConnectionBudget.MAX_BURST_COUNT, nowNs));
+    if (refunds.tryTakeToken(nowNs)) {
+      budget.recordLogon(connection.getRemoteAddress(), firm.name(), nowNs);
+    }
+  }
+
+  /** Refunds the connection, so that an outage spends no budget. */
+  private void rejectAsUnavailable(Connection connection, String reason) {
+    budget.refundConnection(connection.getRemoteAddress(), node.getMonotonicTimeNs());
+    rejectConnection(connection, Status.UNAVAILABLE, reason);
   }
 
   /** {@code UNAUTHORIZED} is final, so only a relay with a current registry may send it. */
@@ -128,10 +160,8 @@ final class FirmAcceptor implements ConnectionHandler {
     if (state.hasLeader && !registrySupplier.get().isStale()) {
       rejectConnection(connection, Status.UNAUTHORIZED, reason);
     } else {
-      rejectConnection(
-          connection,
-          Status.UNAVAILABLE,
-          reason + "; the relay is cut off, so its list of firms may be out of date");
+      rejectAsUnavailable(
+          connection, reason + "; the relay is cut off, so its list of firms may be out of date");
     }
   }
 }

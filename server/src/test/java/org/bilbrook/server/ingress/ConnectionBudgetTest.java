@@ -1,13 +1,14 @@
 package org.bilbrook.server.ingress;
 
-import static org.bilbrook.server.ingress.ConnectionBudget.CONNECTIONS_PER_SECOND;
-import static org.bilbrook.server.ingress.ConnectionBudget.MAX_BURST_COUNT;
+import static org.bilbrook.server.node.limits.ConnectionBudget.CONNECTIONS_PER_SECOND;
+import static org.bilbrook.server.node.limits.ConnectionBudget.MAX_BURST_COUNT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.stream.IntStream;
+import org.bilbrook.server.node.limits.ConnectionBudget;
 import org.junit.jupiter.api.Test;
 
 class ConnectionBudgetTest {

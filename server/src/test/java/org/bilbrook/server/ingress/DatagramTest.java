@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.bilbrook.protocol.DatagramCipher;
+import org.bilbrook.server.node.limits.TokenBucket;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

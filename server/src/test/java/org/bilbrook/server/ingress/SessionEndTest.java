@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.protocol.LeaseRenewal;
+import org.bilbrook.server.node.limits.ConnectionBudget;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TestCertificates;
 import org.junit.jupiter.api.BeforeEach;

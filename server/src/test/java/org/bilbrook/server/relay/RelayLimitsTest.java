@@ -2,6 +2,7 @@ package org.bilbrook.server.relay;
 
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.node.limits.ConnectionBudget;
 import org.bilbrook.server.relay.RawParticipant.Link;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,34 @@ class RelayLimitsTest {
     tree.simulation.runFor(2000 * MILLISECOND_NS);
 
     assertEquals(FeedState.LIVE, participant.client.getState());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetsAFloodOfConnectionsAndAdmitsOtherAddresses(boolean isAuthenticated)
+      throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
+    tree.runBatches(10);
+    var flooder = new RawParticipant(tree, tree.simulation.createAnonymousNetwork("flooder"));
+    int port = tree.cluster.getNode("relay-1").ports().getFirmPort(0);
+
+    int admittedCount = 0;
+    for (int count = 0; count < 3000; count++) {
+      Link link = flooder.connect(port);
+      if (isAuthenticated) {
+        link.logOn();
+      }
+      tree.simulation.runFor(MILLISECOND_NS);
+      admittedCount += link.isClosed ? 0 : 1;
+      link.connection.close("end of the attempt");
+    }
+
+    // The attempts take 3 s. A firm's first logons are refunded.
+    int burstCount = (isAuthenticated ? 2 : 1) * ConnectionBudget.MAX_BURST_COUNT;
+    assertTrue(
+        admittedCount >= burstCount && admittedCount < burstCount + 100,
+        admittedCount + " admitted");
+    assertNotEquals(0, logOn(createParticipant()).dataPort);
   }
 
   private RawParticipant createParticipant() {

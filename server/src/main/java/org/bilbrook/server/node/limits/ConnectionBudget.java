@@ -1,4 +1,4 @@
-package org.bilbrook.server.ingress;
+package org.bilbrook.server.node.limits;
 
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * their TLS handshakes. An address that several firms use has no limit, since one of them could
  * spend the others' budget. See journal/handshake-flood.md.
  */
-final class ConnectionBudget {
-  static final int MAX_BURST_COUNT = 1024;
-  static final int CONNECTIONS_PER_SECOND = 5;
+public final class ConnectionBudget {
+  public static final int MAX_BURST_COUNT = 1024;
+  public static final int CONNECTIONS_PER_SECOND = 5;
 
   /** One more than a connection costs, since a client can abandon a concurrent attempt. */
   private static final int LOGON_REFUND_COUNT = 2;
@@ -37,21 +37,21 @@ final class ConnectionBudget {
       new LinkedHashMap<>(16, 0.75f, true);
 
   /** Charges one connection to {@code address}, and returns whether its budget allowed it. */
-  boolean admitConnection(InetSocketAddress address, long nowNs) {
+  public boolean admitConnection(InetSocketAddress address, long nowNs) {
     Account account = getAccount(address, nowNs);
     return account.isShared || account.tokens.tryTakeToken(nowNs);
   }
 
-  /** Refunds a connection that the ingress has authenticated as {@code firmName}'s. */
-  void recordLogon(InetSocketAddress address, String firmName, long nowNs) {
+  /** Refunds a connection that the node has authenticated as {@code firmName}'s. */
+  public void recordLogon(InetSocketAddress address, String firmName, long nowNs) {
     Account account = getAccount(address, nowNs);
     account.isShared |= account.firmName != null && !account.firmName.equals(firmName);
     account.firmName = firmName;
     account.tokens.refillTokens(-LOGON_REFUND_COUNT, nowNs);
   }
 
-  /** Refunds a connection that the ingress has rejected for a reason of its own. */
-  void refundConnection(InetSocketAddress address, long nowNs) {
+  /** Refunds a connection that the node has rejected for a reason of its own. */
+  public void refundConnection(InetSocketAddress address, long nowNs) {
     getAccount(address, nowNs).tokens.refillTokens(-1, nowNs);
   }
 
