@@ -50,7 +50,7 @@ It also found [slow refusals that reach light senders](bugs/slow-overload-refusa
 | Cause | State |
 |---|---|
 | [A relay with a doubtful clock keeps its participants](bugs/doubtful-relay-keeps-feeds.md) | Fixed |
-| [A client stays on a faulty link](bugs/client-stays-on-faulty-link.md), in three forms | Open, so the seeds leave out the clients' links |
+| [A client stays on a faulty link](bugs/client-stays-on-faulty-link.md), in three forms | Fixed, except for [a short delay](bugs/participant-stays-on-slightly-slower-path.md). The seeds leave out the gateways' links |
 
 With that fix and faults only between nodes, 245 of 245 seeds traded, the slowest after 8.8 s.
 

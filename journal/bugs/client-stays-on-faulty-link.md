@@ -14,4 +14,4 @@ for a backlog only if several firms have it. Only the client can compare its lin
 including the progress on the client's own frames.
 
 **Fix.** The [endpoint selector](../endpoint-selector.md) does that. Progress alone did not find the throttled replies within 3 s, because the reports themselves are throttled; the
-comparison of transit times does, with samples 100 ms apart by their arrival. `LastingFaults` does not draw faults on the clients' links yet.
+comparison of transit times does, with samples 100 ms apart by their arrival. `LastingFaults` draws faults on participants' links, but not yet on gateways'.

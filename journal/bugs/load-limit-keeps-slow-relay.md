@@ -9,5 +9,12 @@ The slow relay's participants then fit nowhere, so it was not drained.
 **Fixed on the leader.** [The placement function](../placement-function.md) has no such limit, and drains the slow relay: `LastingFaultsTest.drainsSlowRelayBesideOneThatHasRecovered`.
 `SystemSimulationTest` requires progress in seed 3 again.
 
-**Open in the client.** One of three participants still stays at the drained relay, whose link to it is throttled to 3 kB/s. The cause is inferred from the code: the relay's statuses queue
-behind its keys, and the selector judges a server only when that server's own status arrives. `participantsLeaveSlowRelayForOneThatHasRecovered` is expected to fail.
+**Fixed in the client.** One of three participants still stayed at the drained relay, whose link was throttled to 3 kB/s. A trace showed about one `ServerStatus` from it in 15 s,
+because the statuses queued behind the keys. The selector judged a server only when its status arrived, and a session was exempt from the silence check while it made any progress.
+Now a relay whose session advances for 1 s without a status is behind, until a status shows otherwise, in Java and Python: `participantsLeaveSlowRelayForOneThatHasRecovered`.
+
+| Guess or option | Result |
+|---|---|
+| `LagGrowth` undoes the switch | Wrong: it never fired in this test, and the participant never started a switch |
+| Mark the relay as impaired | That lasts 30 s. The two participants that had left the first throttled relay then stayed on the second |
+| Drop the session's exemption from the silence check | Not tried: without a standby, the selector closes a silent connection, and this one still delivers |

@@ -158,6 +158,9 @@ class _Link:
             and self.status_time_ns - self._advance_time_ns <= _STALL_TIMEOUT_NS
         )
 
+    def mark_behind(self) -> None:
+        self._is_target_overdue = self._is_behind = True
+
     def record_transit(self, send_time_ns: int, now_ns: int) -> None:
         """Of messages that arrive together, as after the client's pause, only the last counts."""
         arrival_interval_ns = now_ns - self._last_arrival_time_ns
@@ -199,7 +202,7 @@ class _Link:
             self._is_target_overdue = False
             self._target, self._target_time_ns = None if is_best else best, now_ns
         elif now_ns - self._target_time_ns > max_lag_ns:
-            self._is_target_overdue = self._is_behind = True
+            self.mark_behind()
 
 
 class EndpointSelector:
@@ -337,6 +340,11 @@ class EndpointSelector:
         """The connection is open, but silent until the next `on_status`."""
         if link := self._links.get(endpoint):
             link.is_silent = True
+
+    def on_status_overdue(self, endpoint: Endpoint) -> None:
+        """The session advances without statuses. The server is behind until one shows otherwise."""
+        if link := self._links.get(endpoint):
+            link.mark_behind()
 
     def on_return_requested(self, endpoint: Endpoint) -> None:
         """A standby asks for the session. The request lapses unless the next `do_work` obeys."""

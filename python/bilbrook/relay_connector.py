@@ -184,14 +184,18 @@ class RelayConnector:
             if not link.session:
                 link.send_standby()
             for _ in range(_INTERVALS_PER_SECOND):
+                message_count = link.session.data_message_count if link.session else 0
                 await asyncio.sleep(_STATUS_INTERVAL_S)
                 link.silent_interval_count += 1
-                # A session that is logged on watches its data connection instead.
-                if link.silent_interval_count > _INTERVALS_PER_SECOND and not (
-                    link.session and link.session.is_logged_on
-                ):
+                if link.silent_interval_count <= _INTERVALS_PER_SECOND:
+                    continue
+                # A session that is logged on and receives nothing closes at its own timeout.
+                if not (link.session and link.session.is_logged_on):
                     self._selector.on_silence(link.endpoint)
-                    self._schedule_selector()
+                elif link.session.data_message_count > message_count:
+                    # The statuses queue behind the keys.
+                    self._selector.on_status_overdue(link.endpoint)
+                self._schedule_selector()
 
     def _process_message(self, link: _RelayLink, message: Message) -> None:
         template_id = relay_session.check_reject(message).template_id

@@ -104,6 +104,7 @@ class RelaySession:
         self.is_stalled = False
         self.is_subscribed = False
         self.is_logged_on = False
+        self.data_message_count = 0
         self._cleanup = contextlib.ExitStack()
         self._tasks: list[asyncio.Task[None]] = []
         self._next_batch_number = 0
@@ -247,6 +248,7 @@ class RelaySession:
                     message.unpack_fields("q")  # Checks the unauthenticated block length.
                 else:
                     message = unseal_message(secret, message)
+                self.data_message_count += 1
                 self._add_message(message, True)
         except (*CONNECTION_ERRORS, ServiceError) as error:
             # Anyone on the path can corrupt the data connection, so that must not end the feed.

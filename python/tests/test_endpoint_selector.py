@@ -68,6 +68,8 @@ def apply_event(selector: EndpointSelector, event: dict[str, Any], time_ms: int)
             selector.on_endpoints([parse_endpoint(it) for it in event["endpoints"]], now_ns)
         case "impaired":
             selector.on_impaired(endpoint, now_ns)
+        case "statusOverdue":
+            selector.on_status_overdue(endpoint)
         case "switchFailed":
             selector.on_switch_failed(endpoint, now_ns)
         case "timestamp":

@@ -45,6 +45,7 @@ class ScriptedRelay:
         self.subscription_count = 0
         self.lag_s = 0.0
         self.is_position_frozen = False
+        self.sends_status = True
         self.handshake_count = 0
         self._position_ns = 0
         self._is_return_requested = False
@@ -84,7 +85,8 @@ class ScriptedRelay:
         block = struct.pack(
             "<qqq??8x", 6, 1, self._position_ns, flags == FLAG_DEGRADED, is_return_requested
         )
-        control.feed_data(encode_message(SCHEMA_ID, SERVER_STATUS, block, b"", VERSION))
+        if self.sends_status:
+            control.feed_data(encode_message(SCHEMA_ID, SERVER_STATUS, block, b"", VERSION))
         asyncio.get_running_loop().call_later(0.25, self._send_status, control)
 
     def _send_data(self, data: bytes) -> None:
@@ -200,6 +202,20 @@ def test_returns_to_preferred_relay_once_it_is_healthy() -> None:
 
         assert (preferred.subscription_count, backup.subscription_count) == (1, 1)
         assert (preferred.connection_count, backup.connection_count) == (2, 1)
+
+    read_batch_during(script)
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_leaves_relay_that_sends_data_without_statuses(has_backup: bool) -> None:
+    async def script(preferred: ScriptedRelay, backup: ScriptedRelay) -> None:
+        backup.reject_status = 0 if has_backup else UNAVAILABLE
+        await asyncio.sleep(3)
+        preferred.sends_status = False
+        await asyncio.sleep(2)
+
+        assert backup.subscription_count == (1 if has_backup else 0)
+        assert (preferred.subscription_count, preferred.handshake_count) == (1, 1)
 
     read_batch_during(script)
 

@@ -112,8 +112,14 @@ final class RelayConnector
     long timeoutNs = isStalled && connectTimeoutNs > 0 ? connectTimeoutNs : Long.MAX_VALUE;
     nextDeadlineNs = nowNs + Math.min(timeoutNs, RelayLink.SILENCE_TIMEOUT_NS) / 10;
     for (RelayLink link : links) {
-      if (link.checkSilence(nowNs)) {
+      if (!link.checkSilence(nowNs)) {
+        continue;
+      }
+      // A session that is logged on and receives nothing closes at its own idle timeout.
+      if (!link.isLoggedOn()) {
         selector.onSilence(link.getEndpoint());
+      } else if (link.isControlBacklogged()) {
+        selector.onStatusOverdue(link.getEndpoint());
       }
     }
     long waitNs = selector.doWork(nowNs);
@@ -342,9 +348,8 @@ final class RelayConnector
   }
 
   private FeedException createTimeoutError() {
-    RelaySession session = active == null ? null : active.getSession();
     String lastError =
-        session != null && session.isLoggedOn()
+        active != null && active.isLoggedOn()
             ? relayName + ": the relay has no leader, or cannot read the next batch"
             : lastCloseReason;
     String problem = hasLoggedOn ? "no relay supplied the feed" : "no relay accepted a logon";

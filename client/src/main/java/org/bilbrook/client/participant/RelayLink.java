@@ -56,6 +56,7 @@ final class RelayLink implements ConnectionHandler {
   private int pendingReplyCount;
 
   private long nextKeepaliveTimeNs;
+  private long statusTimeNs;
   private boolean hasStatus;
   private boolean isWorkerFull;
 
@@ -101,12 +102,20 @@ final class RelayLink implements ConnectionHandler {
     }
   }
 
-  /** A session that is logged on watches its data connection instead. */
+  /** Returns whether the next {@code ServerStatus} is overdue. */
   boolean checkSilence(long nowNs) {
     return silenceClock.checkExpiry(
             nowNs, Math.max(SILENCE_TIMEOUT_NS, context.settings().idleTimeout().toNanos()))
-        && hasStatus
-        && (session == null || !session.isLoggedOn());
+        && hasStatus;
+  }
+
+  /** Returns whether the session advances without statuses, which then queue behind its keys. */
+  boolean isControlBacklogged() {
+    return session != null && session.getLastProgressTimeNs() - statusTimeNs > SILENCE_TIMEOUT_NS;
+  }
+
+  boolean isLoggedOn() {
+    return session != null && session.isLoggedOn();
   }
 
   /** Runs the timers, and returns the time until they must run again. */
@@ -150,6 +159,7 @@ final class RelayLink implements ConnectionHandler {
     } else if (templateId == ServerStatusDecoder.TEMPLATE_ID || !hasStatus) {
       observer.onStatus(this, codec.wrapDecoder(statusDecoder), receiveTimeNs);
       hasStatus = true;
+      statusTimeNs = receiveTimeNs;
       silenceClock.restartAt(receiveTimeNs);
     } else if (templateId == LogonReplyDecoder.TEMPLATE_ID && pendingReplyCount > 0) {
       closeStoppedSession("another session has started");

@@ -112,6 +112,10 @@ final class RelaySession {
     return data != null;
   }
 
+  long getLastProgressTimeNs() {
+    return lastProgressTimeNs;
+  }
+
   /** Makes a candidate subscribe without waiting for the measurement of its path. */
   void takeOver() {
     isCandidate = false;

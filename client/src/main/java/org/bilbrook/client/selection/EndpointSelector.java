@@ -190,6 +190,14 @@ public final class EndpointSelector {
     }
   }
 
+  /** The session advances without statuses. The server is behind until a status shows otherwise. */
+  public void onStatusOverdue(Endpoint endpoint) {
+    Link link = findLink(endpoint);
+    if (link != null) {
+      link.markBehind();
+    }
+  }
+
   /** A standby asks for the session. The request lapses unless the next {@link #doWork} obeys. */
   public void onReturnRequested(Endpoint endpoint) {
     Link link = findLink(endpoint);

@@ -75,6 +75,11 @@ final class Link {
     return getHealth(nowNs) == Health.HEALTHY && statusTimeNs - advanceTimeNs <= STALL_TIMEOUT_NS;
   }
 
+  void markBehind() {
+    isTargetOverdue = true;
+    isBehind = true;
+  }
+
   /** Of messages that arrive together, as after a pause of the client, only the last counts. */
   void recordTransit(long sendTimeNs, long nowNs) {
     if (transitCount == 0 || 2 * (nowNs - lastArrivalTimeNs) > sendTimeNs - lastSendTimeNs) {
@@ -133,8 +138,7 @@ final class Link {
       target = isBest ? null : best;
       targetTimeNs = nowNs;
     } else if (nowNs - targetTimeNs > maxLagNs) {
-      isTargetOverdue = true;
-      isBehind = true;
+      markBehind();
     }
   }
 }

@@ -88,6 +88,7 @@ class EndpointSelectorTest {
       case "workerFull" -> selector.onClosed(endpoint, true, nowNs);
       case "endpoints" -> selector.onEndpoints(parseEndpoints(event), nowNs);
       case "impaired" -> selector.onImpaired(endpoint, nowNs);
+      case "statusOverdue" -> selector.onStatusOverdue(endpoint);
       case "switchFailed" -> selector.onSwitchFailed(endpoint, nowNs);
       case "timestamp" ->
           selector.onTimestamp(

@@ -23,6 +23,10 @@ enum GreyFault {
 
   void injectFault(ServiceHost host, NodeRole role, Random random) {
     List<String> peers = host.cluster.config.getNodes(role).stream().map(NodeConfig::name).toList();
+    injectFault(host, peers, random);
+  }
+
+  void injectFault(ServiceHost host, List<String> peers, Random random) {
     Simulation simulation = host.simulation;
     switch (this) {
       case SLOW_CPU -> simulation.setCpuShare(host.name, random.nextDouble(0.02, 0.5));

@@ -10,14 +10,21 @@ import org.bilbrook.server.node.config.NodeRole;
 
 /**
  * Draws faults that are never repaired. They spare a majority of the replicas, one ingress, one
- * relay of each tier, the links among those, and all links of clients, for which {@link
- * LastingFaultsTest} has expected failures.
+ * relay of each tier, the links among those, their links to participants, and all links of
+ * gateways.
  *
  * <p>The draws have their own random source, and count the replicas from the leader, so that a seed
  * keeps its faults when a change of the code shifts the run's timeline.
  */
 final class LastingFaults {
   private static final long[] MAX_GAPS_MS = {1, 300, 3000};
+  private static final List<GreyFault> LINK_FAULTS =
+      List.of(
+          GreyFault.THROTTLE,
+          GreyFault.DELAY,
+          GreyFault.PARTITION,
+          GreyFault.BLOCK_OUTBOUND,
+          GreyFault.BLOCK_INBOUND);
 
   private final ScriptedRun run;
   private final SimulatedCluster cluster;
@@ -48,12 +55,39 @@ final class LastingFaults {
       String role = host instanceof ReplicaHost replica && replica.isLeader() ? " (leader)" : "";
       trace.add(
           "%d ns: %s%s %s".formatted(run.simulation.getTimeNs(), host, role, injectFault(host)));
-      run.runForMs(random.nextLong(MAX_GAPS_MS[random.nextInt(MAX_GAPS_MS.length)]));
+      runUntilNextFault();
+    }
+  }
+
+  /** Gives each edge relay that is not spared a fault on its links to one or more participants. */
+  void injectParticipantLinkFaults() {
+    for (ServiceHost host : candidates) {
+      if (cluster.config.getEdgeRelays().contains(host.config)) {
+        List<String> names =
+            new ArrayList<>(cluster.participants.stream().map(it -> it.name).toList());
+        Collections.shuffle(names, random);
+        List<String> peers = names.subList(0, random.nextInt(names.size()) + 1);
+        GreyFault fault = LINK_FAULTS.get(random.nextInt(LINK_FAULTS.size()));
+        if (fault == GreyFault.DELAY) {
+          // For a shorter delay, see journal/bugs/participant-stays-on-slightly-slower-path.md.
+          long delayNs = random.nextLong(12_000_000, 20_000_000);
+          run.simulation.impairLinks(host.name, peers, delayNs, Long.MAX_VALUE);
+        } else {
+          fault.injectFault(host, peers, random);
+        }
+        trace.add(
+            "%d ns: %s %s toward %s".formatted(run.simulation.getTimeNs(), host, fault, peers));
+        runUntilNextFault();
+      }
     }
   }
 
   List<String> getTrace() {
     return trace;
+  }
+
+  private void runUntilNextFault() {
+    run.runForMs(random.nextLong(MAX_GAPS_MS[random.nextInt(MAX_GAPS_MS.length)]));
   }
 
   /** Returns the fault's description. */

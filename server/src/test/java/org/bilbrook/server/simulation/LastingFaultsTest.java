@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,12 +39,27 @@ class LastingFaultsTest {
   @ParameterizedTest
   @MethodSource("streamSeeds")
   void tradesUnderSeveralFaults(long seed) {
+    assertTradingUnderFaults(seed, LastingFaults::injectFaults);
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void tradesUnderFaultsOnParticipantLinks(long seed) {
+    assertTradingUnderFaults(
+        seed,
+        faults -> {
+          faults.injectParticipantLinkFaults();
+          faults.injectFaults();
+        });
+  }
+
+  private static void assertTradingUnderFaults(long seed, Consumer<LastingFaults> injector) {
     long mixedSeed = new SplittableRandom(seed).nextLong();
     var run =
         new ScriptedRun(
             templates.get(Math.floorMod(seed, templates.size())), mixedSeed, RunLimits.PRODUCTION);
     var faults = new LastingFaults(run, new Random(mixedSeed));
-    faults.injectFaults();
+    injector.accept(faults);
     // A fault in one direction can take effect only at a link's idle timeout of 2 s.
     run.runForMs(3000);
 
@@ -89,10 +105,23 @@ class LastingFaultsTest {
 
   @Test
   void participantLeavesRelayWithDelayedLink() {
+    assertTradingWithDelayedLink(20);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/participant-stays-on-slightly-slower-path.md")
+  void participantLeavesRelayWithSlightlyDelayedLink() {
+    assertTradingWithDelayedLink(8);
+  }
+
+  private static void assertTradingWithDelayedLink(long delayMs) {
     ScriptedRun run = startRun();
     ParticipantHost participant = run.cluster.participants.getFirst();
     run.simulation.impairLinks(
-        participant.getRelayName(), List.of(participant.name), 20 * MILLISECOND_NS, Long.MAX_VALUE);
+        participant.getRelayName(),
+        List.of(participant.name),
+        delayMs * MILLISECOND_NS,
+        Long.MAX_VALUE);
 
     assertTrue(run.awaitTrading(3000), "participant-0 stays on its relay");
   }
@@ -108,7 +137,6 @@ class LastingFaultsTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/load-limit-keeps-slow-relay.md")
   void participantsLeaveSlowRelayForOneThatHasRecovered() {
     ScriptedRun run = throttleRelaysInTurn();
 
