@@ -48,7 +48,16 @@ On real processes the gain is not shown. All runs had four shared CPUs, a killed
 | 200, against the parent commit | 15.1, 15.0 and 15.0 s | 15.1, 15.1 and 15.1 s |
 | 200, against 0.3.0 | 2.2, 2.8 and 3.1 s | 15.0, 12.3 and 15.0 s |
 
-15 s is the end of the run. The parent commit shares the difference from 0.3.0, whose cause was not investigated. No run broke a promise that could be judged.
+15 s is the end of the run. No run broke a promise that could be judged. Later runs alternated with 0.3.0 on the same kind of CPUs:
+
+| Participants | 0.3.0: catch-up; marked late | With the selector |
+|---|---|---|
+| 20 | 1.00, 1.01 and 1.02 s; 30, 49 and 70% | 1.00, 1.00 and 1.28 s; 51, 53 and 82% |
+| 200, in a run that ends after 11 s | 2.1, 11.1 and 11.1 s; 99.28, 99.55 and 99.59% | 11.1 s each; 99.82, 99.85 and 99.91% |
+
+With nearly every delivery late, the figure is the wait for a chance delivery on time, and 0.3.0 reaches the end of the run too. In the first run with the selector, all 200
+participants were live 1 s after the kill. The share of late deliveries was higher than that of 0.3.0 in all six pairs, for an unknown reason. The host's load rose
+during each series, and 0.3.0 always ran second. The commits before and after the harness began to decrypt each participant's own batches (`9ae2d67c`) both reached the end of the run.
 
 ## Cost
 
