@@ -66,3 +66,4 @@ A surge without a throttle saturated the load generator first, and measured noth
 - A gateway that offers more than its worker can read waits in its own buffer. At 800,000 orders a second on a saturated worker, its refusals took 1.4 s.
 - Workers tend toward equal shares, so the limit of a gateway depends on its worker's other gateways.
 - A loss of capacity at a steady load still counts as a fault for about 3 s, in which the backlog grows.
+- With slow commits, [the admitted rate oscillates](bugs/admitted-rate-oscillates.md).
