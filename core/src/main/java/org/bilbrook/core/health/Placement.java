@@ -50,6 +50,9 @@ public record Placement(
   private static final int DRAIN_BACKOFF_FACTOR = 2;
   private static final int TRANSFER_BACKOFF_FACTOR = 4;
 
+  /** A transfer that cut the delay by this factor helped, so the rest has another cause. */
+  private static final int MIN_TRANSFER_GAIN_FACTOR = 10;
+
   /**
    * The result of {@link #selectAction}.
    *
@@ -90,6 +93,7 @@ public record Placement(
     }
     PlacementAction previous = findSimilarTransfer(leader);
     if (previous != null
+        && leader.lag().peakNs() * MIN_TRANSFER_GAIN_FACTOR >= previous.delayNs()
         && previous.computeAgeNs(nowNs) - leader.lag().durationNs() < previous.holdDownNs()
         && previous.computeAgeNs(nowNs) < MAX_HOLD_DOWN_NS) {
       return "the transfer from " + previous.name() + " did not help";

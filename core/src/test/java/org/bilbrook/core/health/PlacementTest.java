@@ -193,6 +193,17 @@ class PlacementTest {
   }
 
   @Test
+  void transfersAgainOnlyIfThePreviousTransferCutTheDelayTenfold() {
+    assertEquals("follower", transferLeadership(Condition.SLOW, 0b111, 0, 510));
+    nowNs += 1000 * MILLISECOND_NS;
+
+    String objection = "the transfer from leader did not help";
+    assertEquals(objection, transferLeadership(Condition.SLOW, 0b10, 500, 51));
+    assertEquals("follower", transferLeadership(Condition.SLOW, 0b10, 500, 8));
+    assertEquals(objection, transferLeadership(Condition.SLOW, 0b10, 0, 8));
+  }
+
+  @Test
   void quadruplesTimeThatSuccessorMustLeadWellAfterRelapse() {
     transferLeadership(Condition.SLOW, 1, 0);
     nowNs += 5000 * MILLISECOND_NS;
@@ -206,7 +217,13 @@ class PlacementTest {
 
   /** Returns the successor, or the objection. */
   private String transferLeadership(Condition condition, int causeMask, long lagDurationMs) {
-    var lag = new Lag(0, 0, 0, lagDurationMs * MILLISECOND_NS, 0, 0, 0);
+    return transferLeadership(condition, causeMask, lagDurationMs, 0);
+  }
+
+  private String transferLeadership(
+      Condition condition, int causeMask, long lagDurationMs, long delayMs) {
+    long delayNs = delayMs * MILLISECOND_NS;
+    var lag = new Lag(delayNs, delayNs, delayNs, lagDurationMs * MILLISECOND_NS, 0, 0, 0);
     List<NodeReport> reports =
         List.of(
             new NodeReport("leader", NodeGroup.REPLICA, condition, lag, Load.NONE, causeMask, ""),

@@ -76,7 +76,11 @@ final class LeaderObserver {
     if (!predecessorName.isEmpty()
         && leaderDurationNs < MAX_REPORT_DELAY_NS
         && peers.getReport(predecessorName).isSlow()) {
-      slowPredecessor = replicas.createReport(predecessorName, Condition.SLOW, 0);
+      // The predecessor's delays fall once it has stopped leading, so its worst report is logged.
+      NodeReport report = replicas.createReport(predecessorName, Condition.SLOW, 0);
+      if (slowPredecessor == null || report.lag().peakNs() >= slowPredecessor.lag().peakNs()) {
+        slowPredecessor = report;
+      }
     }
     Condition condition = assessLeader(nowNs);
     slowDurationNs = condition == Condition.HEALTHY ? 0 : slowDurationNs + elapsedNs;

@@ -117,7 +117,10 @@ final class ReplicaComparison {
   NodeReport createReport(String name, Condition condition, long lagDurationNs) {
     Replica replica = getReplica(name);
     List<HealthMeasure> measures = replica.findCauses();
-    long delayNs = measures.stream().mapToLong(replica::getDelayNs).max().orElse(0);
+    // A stall is reported before any measure counts as its cause.
+    long delayNs =
+        (measures.isEmpty() ? MEASURES : measures)
+            .stream().mapToLong(replica::getDelayNs).max().orElse(0);
     return new NodeReport(
         name,
         NodeGroup.REPLICA,
