@@ -86,6 +86,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Refusing under overload, but not during a failover](overload.md)
 - [Keeping the queue short while load is shed](overload-control.md)
 - [Failure reactions that sustain an overload](overload-feedback.md)
+- [The order path between hosts](order-path-between-hosts.md)
 - [Which timeouts can go](timeout-removal.md)
 
 ## Firms

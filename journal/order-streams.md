@@ -57,3 +57,17 @@ A gateway that logs on after a failure and then withholds its resend stops the m
 
 In `faults.toml`, a killed ingress cost 306, 560 and 1,142 ms with order streams, against a target of 250 ms. The other single faults cost 220 to 240 ms.
 The cause is not known. In one traced kill on an overloaded host, the leader accepted most logons within 65 ms, and the resends ended after 100 to 300 ms.
+
+## A trace of a killed ingress at the peak
+
+Two traced runs of `faults.toml` on 32 cores had outages of 610 and 742 ms. Times are from the leader's first acceptance.
+
+| Event, for 300 gateways | First run: median, last | Second run |
+|---|---|---|
+| The client has its new session | 54, 74 ms | 78, 81 ms |
+| Its resend is complete | 69, 155 ms | 105, 332 ms |
+| Its hold ends at the leader | 113, 435 ms | 270, 568 ms |
+
+Detection and logon take under 100 ms. The surviving workers, now at twice their load, ran for 30 to 70 ms at a time without a turn of their loop, and the
+ends of the holds arrived up to 280 ms after the resends. After the last hold, the backlog needed another 800 ms. By these two runs the cause is the
+workers' capacity, and no timeout. On separate hosts, where four ingresses of five remain, the outage was 293 ms.

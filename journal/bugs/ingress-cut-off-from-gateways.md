@@ -19,3 +19,7 @@ a minute. It reports the state to the leader, which then hands over the gateways
 were refused as `WINDOW_CLOSED`. `CpuShortageTest.reconnectionOfEveryClientClosesNoWindow` is expected to fail.
 
 **Test.** `FailureHandoverTest.refusesNothingWhenIngressLosesOnlyItsGateways` failed before the fix.
+
+**The fix let four firms backdate unseen.** An independent model tester silenced a worker's four firms for 280 ms, and resumed them on the same connections. An order
+backdated by 270 ms was accepted with a declared bound of 0.42 ms, because the slots held for the handover were open to the old sessions too. Those are now refused
+as if the slots had closed. `FeignedIsolationTest` failed first.

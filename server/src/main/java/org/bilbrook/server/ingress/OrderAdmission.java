@@ -89,7 +89,7 @@ final class OrderAdmission {
     }
 
     baseTimeNs = frame.baseStampNs - session.estimator.getCorrectionNs();
-    earliestTimeNs = Math.max(closer.getClosedThroughNs(), session.closedThroughNs);
+    earliestTimeNs = Math.max(closer.getRefusedThroughNs(), session.closedThroughNs);
     frameFloorNs = 0;
     isHeavySender = shedder.isAboveFairRate(session);
     if (session.handover.isResending()) {

@@ -48,6 +48,7 @@ final class SlotCloser {
   private final ArrayList<GatewayWindow> windows = new ArrayList<>();
   private final List<GatewayWindow> lateWindows = new ArrayList<>();
   private long closedThroughNs;
+  private long cutOffThroughNs;
   private long scanNumber;
   private long previousDrainTimeNs;
   private long graceEndNs;
@@ -64,9 +65,17 @@ final class SlotCloser {
     this.maxWindowNs = maxWindowNs;
   }
 
-  /** Returns the time below which orders are refused. */
+  /** Returns the end of the last closed slot. */
   long getClosedThroughNs() {
     return closedThroughNs;
+  }
+
+  /**
+   * Returns the time below which orders are refused. Slots that stay open for a handover admit no
+   * older order on this worker's own sessions.
+   */
+  long getRefusedThroughNs() {
+    return Math.max(closedThroughNs, cutOffThroughNs);
   }
 
   /** Returns whether the worker holds its slots because it has lost all its gateways. */
@@ -137,6 +146,9 @@ final class SlotCloser {
               closableThroughNs,
               chargeLateWindows(drainTimeNs, lateWindows.size() == awaitedCount));
       lateWindows.clear();
+    }
+    if (isCutOff) {
+      cutOffThroughNs = drainTimeNs - maxWindowNs;
     }
     previousDrainTimeNs = drainTimeNs;
     if (closableThroughNs < closedThroughNs + settings.slotNs()) {
