@@ -1,4 +1,4 @@
-# Participants do their own work, and the checker runs after the load
+# The checker runs after the load; separate work for each participant was reverted
 
 **Problem.** The benchmark distorted its figures in both directions.
 
@@ -9,11 +9,11 @@
 
 ## Participants
 
-Each session now has its own ciphertexts, digests, plaintext and model. `BatchDecryptor` remains in the embedded client's constructor,
-because the manual of 0.3.0 names it, but has only a cipher object and codecs. The harness gives each participant its own.
-The clients of a thread still have one selector and its scratch buffer for socket reads.
+Commit 9ae2d67c gave each session its own ciphertexts, digests, plaintext and model. On 32 cores `peak.toml` then had a latency of 7.9 / 26 ms, but `peak-baskets.toml`
+530 / 2,000 ms, against 9 to 24 / 27 to 58 before. It was reverted until a session tag replaces each participant's SHA-256.
+**The participants of a thread still share this work, so the figures understate the cost of an audience.**
 
-A participant thread saturated at 770 MB/s ([load threads](load-threads.md)). Adding the digest predicts 540, so the layout plans for 420,
+A participant thread saturated at 770 MB/s ([load threads](load-threads.md)). Adding the digest predicted 540, so the layout plans for 420,
 and adds up to three threads on 32 cores: `peak.toml` has 7 instead of 4. That is arithmetic, not a measurement.
 
 ## The checker
