@@ -1,4 +1,4 @@
-# The checker runs after the load; separate work for each participant was reverted
+# Separate work for each participant, and a check after the load: both reverted
 
 **Problem.** The benchmark distorted its figures in both directions.
 
@@ -28,3 +28,8 @@ and adds up to three threads on 32 cores: `peak.toml` has 7 instead of 4. That i
 A run that exceeds the limit, such as `soak.toml`, is checked during the load with a constant delay, and its summary says so.
 No timed thread writes to the checker's queues any more, so the thread that allocated their chunks ahead is gone. A recording adds blocks,
 up to 64 MiB, instead of waiting for the thread that empties them.
+
+## Reverted too
+
+With the deferred check and the larger layout (commit 22789061), three alternating runs of `peak.toml` had p99s of 233, 98 and 303 ms, against 38, 49 and 37 for
+0.3.0, on a busy host. Single runs before that commit had 19 to 46 ms. Its two parts were not measured apart, so both were reverted.

@@ -63,7 +63,10 @@ public final class RecordingReceiver implements AutoCloseable {
 
   private void replayRecording(String name, SocketChannel channel) {
     try (var reader = new RecordingReader(name, channel, recorder)) {
-      reader.replayUntilEnd();
+      boolean hasMoreEvents = true;
+      while (hasMoreEvents) {
+        hasMoreEvents = reader.replayUntilTimeMark();
+      }
     } catch (EOFException e) {
       // The other process has crashed, which its parent reports.
     } catch (IOException e) {
