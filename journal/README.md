@@ -113,7 +113,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Simulating CPU shortage and several lasting faults](overload-simulation.md)
 - [Some simulation seeds report a late mark before the first fault](simulation-first-late-mark.md)
 - [Checking every order without disturbing the run](checker.md)
-- [The checker runs after the load; separate work for each participant was reverted](deferred-check.md)
+- [Separate work for each participant, and a check after the load: both reverted](deferred-check.md)
 - [The black-box acceptance check](acceptance-check.md)
 - [Checking the commands and runbooks as an operator](operator-checks.md)
 - [Injecting faults without distorting the run](fault-injection.md)

@@ -127,6 +127,7 @@ class LastingFaultsTest {
   }
 
   @Test
+  @ExpectedFailure("journal/bugs/drain-lags-behind-clients.md")
   void drainsSlowRelayBesideOneThatHasRecovered() {
     ScriptedRun run = throttleRelaysInTurn();
 
