@@ -116,6 +116,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Separate work for each participant, and a check after the load: both reverted](deferred-check.md)
 - [The black-box acceptance check](acceptance-check.md)
 - [Checking the commands and runbooks as an operator](operator-checks.md)
+- [The record check of 0.4.0](record-check-0.4.0.md)
 - [Injecting faults without distorting the run](fault-injection.md)
 - [Injecting path delays and network faults](delay-injection.md)
 - [Review of loosened tests and checks](loosened-checks.md)

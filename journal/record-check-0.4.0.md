@@ -1,0 +1,49 @@
+# The record check of 0.4.0
+
+A model that wrote none of the product's code did this check. Its recorder, fault driver and checker are not part of this repository.
+
+## Method
+
+Real nodes ran in separate network namespaces, with 26 gateways and publishers and 11 participants on the Java and Python clients.
+The clients recorded every submission, outcome and delivery with its true time. A checker that shares no code with the product decoded the feed
+from [its specification](../docs/reference/feed-protocol.md), and applied about 60 rules from [the guarantees](../docs/concepts/guarantees.md).
+To test the checker, one violation of each rule was planted in a real record: it reported 61 of 61, and 59 of 59 in a later record with other faults.
+
+| Promise | Rule |
+|---|---|
+| Saved on a majority, for good | Each acknowledged payload is at its sequence number, also in every replica's log. Nothing is acknowledged while the writes of a majority are blocked |
+| One outcome, one feed | No missing or conflicting outcome, also with `outcomes_from`. No gap, duplicate or differing batch, live or replayed |
+| True time | No pair is inverted beyond its declared bounds, even with a false report. Close neighbours follow the published probabilities |
+| Late orders | No refused order is in the feed, and none is placed behind a closed window |
+| Release | No early delivery or acknowledgement, and no unmarked late one |
+
+Random faults overlapped: kills, pauses, one-way and two-way partitions, delays, throttled links, stalled, old, empty and damaged disks, restarts of every node,
+moved nodes, second processes of one identity, and restarts of clients. Clusters had three or five replicas.
+
+## Result
+
+Nineteen runs on thirteen commits recorded 10,686,347 submissions, 9,270,591 acknowledgements and 4,227,227 deliveries. They included 26 old and 31 empty
+replica disks, and seven restarts of every node. **No order was lost, moved, duplicated or inverted beyond its bounds, and no feed differed.**
+No order was raised by more than 3.5 ms. Seventeen runs passed every rule. One failed through the Python defect below, and one through saturation.
+
+The last two runs were on 4b3eb05f, after the last change to the nodes and the clients, and passed: 436,682 submissions with three replicas, and 254,444 with five.
+
+A separate script followed the operator's procedures: a follower's backup, a suspended replica, a rollback that only a stored receipt reveals, a forced recovery
+and a restore. Its nine checks passed at 75e17a19, and were not repeated.
+
+## Defects found
+
+| Defect | Found by | Fix |
+|---|---|---|
+| A relay without market time told a participant that a released position was beyond the end | Tracing a failed simulation seed | 6eaf3fd6 |
+| One unanswered TLS handshake ended a Python client with `ValueError` | The record | c5cfdd3c |
+| Four firms that fell silent together could backdate by 270 ms, with a declared bound of 0.42 ms | Reviewing a limit, and then a simulation | 1e7897fc. Four firms still gain 65 ms in an ordinary shared stall |
+
+## What it does not show
+
+- All processes shared four busy cores, at 2,500 to 8,000 orders a second, mostly with the small-host settings. Latency, spread and refusal share were not judged.
+- One run with five replicas and separate clocks saturated those cores. Five participants stayed late for 50 s, and the estimate of market time moved by 2.7 ms.
+  The cause was not traced. Later runs with five replicas had less load and one clock.
+- In three runs, 313 honest orders were refused as `CLOCK_OUT_OF_RANGE`. Those examined came in a stall after a restart of every node, which fits the 1 s limit of a declared bound.
+- In one run a right clock without a report was flagged for 2 s, after a one-way delay of its datagrams.
+- Kills were SIGKILL, not power loss. No node's clock jumped, and no client was modified.
