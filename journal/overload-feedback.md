@@ -47,3 +47,16 @@ In virtual time, with 24 gateways and three seeds, the longest acknowledgement t
 - A drain without a CPU shortage can still exceed a link's capacity, which only the drain measures.
 - The Python client closes a silent connection, and does not resume TLS sessions.
 - Relay drains and leadership transfers have no test of spare CPU.
+
+## The ramp after the redesigns
+
+Three runs of `ramp.toml` on 10 CPUs at commit 078fbb37, with order streams, the endpoint selector, the placement function and the queue's control:
+
+| Run | Refused through second 15, at up to 750,000 a second | Refused in all | Drains | Disconnects |
+|---|---|---|---|---|
+| 1 | 20,454 | 3.4%, as `WINDOW_CLOSED` | 0 | 36 |
+| 2 | 1,538 | 4.1%, mostly as `OVERLOADED` | 2 | 1,914 |
+| 3 | 33,183 | 0.6%, as `WINDOW_CLOSED` | 0 | 136 |
+
+The first column includes the warm-up, and is out of about 5.7 million orders. No run had an eviction or a leader change. The aim of no drain,
+no disconnect and only `OVERLOADED` is missed.
