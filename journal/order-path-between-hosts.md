@@ -31,5 +31,23 @@ Nothing was lost, moved or duplicated. True time was known only to 9 and 47 ms, 
 - **The path holds the rate.** The leader's host sent 346 MB/s, and steal time was 1 to 31%.
 - **The 119 disconnects follow one needless move.** Four workers on two ingresses sent the leader no fragment for 125 ms at the same moment, and it moved their
   gateways. Whether the leader's input or their hosts stalled is not known.
-- **The clocks' corrections gain nothing here,** where the least round trip is 2 ms.
+- **The clocks' corrections gain nothing here,** where the least round trip is 2 ms; see below.
 - The window is the slowest stage in both runs. Its p99 of 898 ms in the second was on the second leader.
+
+## Why the gain is zero
+
+We suspected the measurement: a host's error of true time shifts its simulated clocks, and a correction of that error is scored as wrong.
+But the reports' `clock_errors` show that the service corrected almost nothing, rightly or wrongly:
+
+| | No fault, 600 gateways | Three faults, 480 gateways |
+|---|---|---|
+| Median size of the injected error | 9.4 µs | 9.5 µs |
+| Median size of the correction | 0.14 µs | 0.18 µs |
+| Correlation of the two | 0.07 | -0.03 |
+| Median declared bound in `clock_traces` | 2.1 ms | 1.5 ms |
+
+So the order was nearly that of the stamps, and exact true time would also have shown a gain near zero. Declining to correct is the intended response
+to paths whose asymmetry can be a hundred times the clock errors. The runs kept no probes, so whether a better estimator could gain there is not known.
+
+The measurement could not have shown a gain reliably either: races span 15 µs, and true time was known to 9 and 47 ms. The report printed its
+figures without saying so. It now marks them as not judged above an uncertainty of 10 µs, and keeps them, because races within one host are still scored correctly.

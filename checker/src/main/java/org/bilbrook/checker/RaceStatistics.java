@@ -18,6 +18,9 @@ final class RaceStatistics {
   private static final long DEGRADED_GRACE_NS = 2 * RunPeriods.NANOS_PER_SECOND;
   private static final double MIN_EXPECTED_WINS = 100;
 
+  /** A typical clock's error. A correction of a larger error of true time is scored as wrong. */
+  private static final long MAX_TIME_UNCERTAINTY_NS = 10_000;
+
   private record Entry(
       int gatewayId, boolean isHealthy, long trueTimeNs, long stampNs, long referenceTimeNs) {}
 
@@ -92,6 +95,14 @@ final class RaceStatistics {
 
   @Nullable Double getGain() {
     return Ratios.divide(correctCount - rawCorrectCount, referenceCorrectCount - rawCorrectCount);
+  }
+
+  /** Returns why true time cannot decide the races, or null if it can. */
+  @Nullable String findUnjudgedReason() {
+    return run.timeUncertaintyNs() > MAX_TIME_UNCERTAINTY_NS
+        ? "true time is uncertain by %d ns, more than the limit of %d ns"
+            .formatted(run.timeUncertaintyNs(), MAX_TIME_UNCERTAINTY_NS)
+        : null;
   }
 
   /** Returns the gateways that have enough expected wins for a ratio. */

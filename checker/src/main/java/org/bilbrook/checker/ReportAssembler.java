@@ -141,7 +141,8 @@ record ReportAssembler(
         feed.getMaxThreshold(),
         clocks.getBoundRatio(50),
         clocks.getBoundRatio(99),
-        races.getPairCount());
+        races.getPairCount(),
+        races.findUnjudgedReason());
   }
 
   /** An undetected degradation counts with its whole length. */

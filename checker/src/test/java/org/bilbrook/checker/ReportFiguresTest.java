@@ -161,6 +161,21 @@ class ReportFiguresTest {
   }
 
   @Test
+  void doesNotJudgeFairnessIfTrueTimeIsUncertain() {
+    history.timeUncertaintyNs = 10 * US;
+    assertNull(history.checkHistory().fairness().unjudgedReason());
+
+    history.timeUncertaintyNs = 10 * US + 1;
+
+    String summary = history.checkHistory().formatSummary();
+    assertTrue(
+        summary.contains(
+            "Not judged   accuracy, gain, win ratios and calibration: true time is uncertain by"
+                + " 10001 ns, more than the limit of 10000 ns"),
+        summary);
+  }
+
+  @Test
   void sharesExpectedWinsOfExactTiesAndDelaysDegradedRatios() {
     history.gateways.set(0, createDegradedGateway(SECOND));
     for (int raceId = 0; raceId < 800; raceId++) {

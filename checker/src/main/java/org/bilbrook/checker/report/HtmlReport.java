@@ -114,7 +114,9 @@ public final class HtmlReport {
     renderTile(
         "Races in true order",
         formatPercent(report.fairness().accuracy(), 1),
-        "by raw stamps " + formatPercent(report.fairness().rawAccuracy(), 1));
+        report.fairness().unjudgedReason() == null
+            ? "by raw stamps " + formatPercent(report.fairness().rawAccuracy(), 1)
+            : "not judged: " + report.fairness().unjudgedReason());
     renderTile(
         "Healthy orders refused",
         formatPercent(report.healthyRefusalShare(), 3),

@@ -93,7 +93,11 @@ public record Report(
     }
   }
 
-  /** {@code minWinRatio} and {@code maxWinRatio} cover healthy gateways. */
+  /**
+   * {@code minWinRatio} and {@code maxWinRatio} cover healthy gateways.
+   *
+   * @param unjudgedReason why the figures that compare with true time may be wrong, or null
+   */
   public record Fairness(
       @Nullable Double accuracy,
       @Nullable Double rawAccuracy,
@@ -107,7 +111,8 @@ public record Report(
       @Nullable Double maxThreshold,
       @Nullable Double boundRatioP50,
       @Nullable Double boundRatioP99,
-      long racePairCount) {}
+      long racePairCount,
+      @Nullable String unjudgedReason) {}
 
   /**
    * The figures of the healthy threaded clients, which the other figures include.

@@ -127,6 +127,10 @@ final class SummaryFormatter {
         "threshold " + formatNumber(fairness.maxThreshold(), 3),
         "bound ratio p50 " + formatNumber(fairness.boundRatioP50(), 2),
         "p99 " + formatNumber(fairness.boundRatioP99(), 2));
+    if (fairness.unjudgedReason() != null) {
+      appendLine(
+          "Not judged", "accuracy, gain, win ratios and calibration: " + fairness.unjudgedReason());
+    }
     appendLine(
         "Clocks",
         "longest detection " + formatMillis(report.maxDetectionMs()),
