@@ -28,3 +28,24 @@ On other markets (`--seed 4001 --markets 4`), both fixes raised the accuracy of 
 
 The target is still missed. The races span 20 µs, so a steady residual of 3 µs moves a ratio by about 0.4, and healthy clocks of the same markets range from 0.65 to 1.53. A mean error of that
 size has the probes of [a zone's uneven path](../../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path). The three remaining clocks were not traced.
+
+## Drift across a logon
+
+Traces of `drift-logons` (seeds 7001 to 7016) showed lasting residuals of 3 to 8 µs, always too small a correction. A new session discarded the drift between the two baselines,
+as noise within its tolerance or as a repair, and the leader then corrected only a part of it. **Fixed:** on a path with the same round trip, a clock that has moved, or that slews
+while its baseline forms, keeps a change of up to 25 µs, and a growing shift is no repair.
+
+| On the tuning seeds, 80 clocks | Win ratios | Deviation |
+|---|---|---|
+| Before | 0.51 to 2.22 | 0.213 |
+| A clock that has moved keeps the change | 0.49 to 1.97 | 0.170 |
+| And a growing shift is no repair; or instead, early slew counts as movement | The same | The same |
+| **All three** | 0.69 to 1.43 | 0.123 |
+| `drift`, without logons | 0.69 to 1.32 | 0.113 |
+
+| Seeds 9001 to 9024, not tuned on, 120 clocks each | Win ratios before | After | Outside 0.7 to 1.3 |
+|---|---|---|---|
+| `drift-logons` | 0.01 to 1.84 | 0.02 to 1.34 | 14, then 3 |
+| `step-logons` | 0.04 to 1.26 | 0.03 to 1.30 | 2, then 2 |
+
+Accuracy did not change. The target is still missed. The lowest clock of `drift-logons` is placed 14 to 22 µs late from the first second on, before it has drifted; the cause was not traced.

@@ -82,6 +82,9 @@ final class OffsetEstimator {
   private double inheritedShiftNs;
   private boolean hasEarlyStep;
 
+  /** Whether the clock slewed while the baseline formed, so that this absorbed a part. */
+  private boolean hasEarlyDrift;
+
   /** The movement after an early step that the baseline has absorbed. */
   private double absorbedShiftNs;
 
@@ -204,12 +207,16 @@ final class OffsetEstimator {
       if (baseline.isForming() || Double.isNaN(settledCommonErrorNs)) {
         settledCommonErrorNs = getCommonErrorNs();
       }
+      hasEarlyDrift |=
+          baseline.isForming()
+              && Math.abs(baseline.estimateSlewNs(getSymmetricOffsetNs())) > MIN_JUMP_NS;
       inheritedShiftNs =
           inherited.inferShiftNs(
               baseline.getOffsetNs() - absorbedShiftNs + settledCommonErrorNs,
               baseline.getOffsetNs() - absorbedShiftNs + getCommonErrorNs(),
               baseline.getDelayNs(),
-              2 * (marketBoundNs + 2 * baseline.getNoiseNs()));
+              2 * (marketBoundNs + 2 * baseline.getNoiseNs()),
+              hasEarlyDrift);
     }
   }
 
