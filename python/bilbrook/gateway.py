@@ -163,6 +163,11 @@ class Gateway:
 
         Raises asyncio.QueueFull while too many orders are outstanding or unconfirmed.
         """
+        return self._submit_record(payload, 0)
+
+    def _submit_record(
+        self, payload: bytes, flags: int, prefix: bytes = b""
+    ) -> asyncio.Future[Outcome]:
         if self._error is not None:
             raise self._error
         if len(payload) > messages.MAX_PAYLOAD_LENGTH:
@@ -178,7 +183,7 @@ class Gateway:
             )
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
         stamp_ns, _ = self._clock.read_times_ns()
-        order = Order(stamp_ns, bytes(payload), self._clock.step_count)
+        order = Order(stamp_ns, prefix + payload, self._clock.step_count, flags)
         self._outstanding[self._next_sequence] = (order, future)
         self._next_sequence += 1
         self._has_unsent_orders.set()

@@ -84,6 +84,7 @@ class Order(NamedTuple):
     stamp_ns: int
     payload: bytes
     step_count: int = 0
+    flags: int = 0
 
 
 def _encode_message(template_id: int, block: bytes, data: bytes) -> bytes:
@@ -158,7 +159,8 @@ def encode_frames(
             first_sequence += count
             base_time_ns, count = order.stamp_ns, 0
             records.clear()
-        records += _ORDER.pack(order.stamp_ns - base_time_ns, len(order.payload)) + order.payload
+        records += _ORDER.pack(order.stamp_ns - base_time_ns, order.flags | len(order.payload))
+        records += order.payload
         count += 1
     return bytes(frames + finish_frame(is_watermark=True))
 

@@ -8,12 +8,13 @@ import org.agrona.MutableDirectBuffer;
 /**
  * An order on its way to the leader: {@code i32 timeOffsetNs, u16 payloadLength, payload}. Frames
  * and fragments share this layout and differ only in the base time, so an ingress copies whole runs
- * of records without rewriting them.
+ * of records without rewriting them. The five high bits of payloadLength are flags.
  */
 public final class OrderRecord {
   public static final int HEADER_LENGTH = 6;
 
   private static final int PAYLOAD_LENGTH_OFFSET = 4;
+  private static final int LENGTH_MASK = 0x7ff;
 
   private OrderRecord() {}
 
@@ -25,8 +26,20 @@ public final class OrderRecord {
       DirectBuffer payload,
       int payloadOffset,
       int payloadLength) {
+    return writeRecord(buffer, offset, timeOffsetNs, 0, payload, payloadOffset, payloadLength);
+  }
+
+  /** Writes a record with {@code flags} at {@code offset} and returns its length. */
+  public static int writeRecord(
+      MutableDirectBuffer buffer,
+      int offset,
+      int timeOffsetNs,
+      int flags,
+      DirectBuffer payload,
+      int payloadOffset,
+      int payloadLength) {
     putTimeOffsetNs(buffer, offset, timeOffsetNs);
-    buffer.putShort(offset + PAYLOAD_LENGTH_OFFSET, (short) payloadLength, LITTLE_ENDIAN);
+    buffer.putShort(offset + PAYLOAD_LENGTH_OFFSET, (short) (flags | payloadLength), LITTLE_ENDIAN);
     buffer.putBytes(offset + HEADER_LENGTH, payload, payloadOffset, payloadLength);
     return HEADER_LENGTH + payloadLength;
   }
@@ -40,7 +53,12 @@ public final class OrderRecord {
   }
 
   public static int getPayloadLength(DirectBuffer buffer, int offset) {
-    return buffer.getShort(offset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN) & 0xffff;
+    return buffer.getShort(offset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN) & LENGTH_MASK;
+  }
+
+  /** Returns the flags, at their positions in the 16 bits. */
+  public static int getFlags(DirectBuffer buffer, int offset) {
+    return buffer.getShort(offset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN) & 0xffff & ~LENGTH_MASK;
   }
 
   /** Returns the length of the record at {@code offset}, header included. */

@@ -62,7 +62,7 @@ final class ClientWarmUp {
   }
 
   private void processOrder(long sequence) {
-    handoff.offerOrder(clockSource.getTimeNs(), buffer, 0, PAYLOAD_LENGTH);
+    handoff.offerOrder(clockSource.getTimeNs(), 0, buffer, 0, PAYLOAD_LENGTH);
     handoff.transferOrders();
     orders.selectRun();
     orders.markRunSent();

@@ -109,6 +109,11 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
    */
   public long submit(long stampNs, DirectBuffer payload, int offset, int length) {
     checkPayloadLength(length);
+    return submitRecord(stampNs, 0, payload, offset, length);
+  }
+
+  /** Submits a record whose {@code flags} and {@code length} are known to be valid. */
+  long submitRecord(long stampNs, int flags, DirectBuffer payload, int offset, int length) {
     if (state.isFinal()) {
       return CLOSED;
     }
@@ -118,7 +123,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     long gatewaySequence = orders.getNextSequence();
     boolean isFirstUnsent = !orders.hasUnsentOrders();
     if ((gatewaySequence >= sequenceLimit && !orders.isOverflowAllowed())
-        || !orders.appendOrder(stampNs, payload, offset, length)) {
+        || !orders.appendOrder(stampNs, flags, payload, offset, length)) {
       return BACKPRESSURE;
     }
     if (state != GatewayState.LOGGED_ON) {

@@ -148,7 +148,7 @@ public final class GatewayClient implements AutoCloseable {
       }
       handoff.beginStamping();
       try {
-        return enqueueOrder(clockSource.getTimeNs(), payload, offset, length);
+        return enqueueOrder(clockSource.getTimeNs(), 0, payload, offset, length);
       } finally {
         handoff.endStamping();
         network.wakeup();
@@ -166,7 +166,7 @@ public final class GatewayClient implements AutoCloseable {
       if (!canAcceptOrder(payload, offset, length)) {
         return BACKPRESSURE;
       }
-      long gatewaySequence = enqueueOrder(stampNs, payload, offset, length);
+      long gatewaySequence = enqueueOrder(stampNs, 0, payload, offset, length);
       network.wakeup();
       return gatewaySequence;
     }
@@ -291,8 +291,10 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /** The caller holds {@code submitLock}. */
-  private long enqueueOrder(long stampNs, DirectBuffer payload, int offset, int length) {
-    return handoff.offerOrder(stampNs, payload, offset, length) ? nextSequence++ : BACKPRESSURE;
+  private long enqueueOrder(long stampNs, int flags, DirectBuffer payload, int offset, int length) {
+    return handoff.offerOrder(stampNs, flags, payload, offset, length)
+        ? nextSequence++
+        : BACKPRESSURE;
   }
 
   private void transferStampedOrders() {
@@ -301,9 +303,10 @@ public final class GatewayClient implements AutoCloseable {
     supplierCallCount.incrementAndGet();
   }
 
-  private boolean transferOrder(long stampNs, DirectBuffer payload, int offset, int length) {
+  private boolean transferOrder(
+      long stampNs, int flags, DirectBuffer payload, int offset, int length) {
     if (stampNs != NO_STAMP) {
-      return client.submit(stampNs, payload, offset, length) >= 0;
+      return client.submitRecord(stampNs, flags, payload, offset, length) >= 0;
     }
     isStampDue =
         isStampDue
@@ -311,7 +314,8 @@ public final class GatewayClient implements AutoCloseable {
                 client.getState() == GatewayState.LOGGED_ON,
                 client.getNextDeadlineNs(),
                 network.getClock().nanoTime());
-    return isStampDue && client.submit(payload, offset, length) >= 0;
+    return isStampDue
+        && client.submitRecord(clockSource.getTimeNs(), flags, payload, offset, length) >= 0;
   }
 
   /** Runs the embedded client, and publishes its progress to the application's threads. */

@@ -71,6 +71,11 @@ final class OrderBuffer {
 
   /** Appends an order; returns false if the buffer is full. */
   boolean appendOrder(long stampNs, DirectBuffer payload, int offset, int length) {
+    return appendOrder(stampNs, 0, payload, offset, length);
+  }
+
+  /** Appends an order with the {@code flags} of {@link OrderRecord}. */
+  boolean appendOrder(long stampNs, int flags, DirectBuffer payload, int offset, int length) {
     long timeOffsetNs = stampNs - tail.baseTimeNs;
     // A frame that fits one datagram must not straddle two chunks.
     int requiredLength =
@@ -87,7 +92,7 @@ final class OrderBuffer {
     Chunk chunk = tail;
     chunk.length +=
         OrderRecord.writeRecord(
-            chunk.records, chunk.length, (int) timeOffsetNs, payload, offset, length);
+            chunk.records, chunk.length, (int) timeOffsetNs, flags, payload, offset, length);
     chunk.count++;
     return true;
   }

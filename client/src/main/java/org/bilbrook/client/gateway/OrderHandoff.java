@@ -13,14 +13,17 @@ import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
  */
 final class OrderHandoff {
   private static final int CAPACITY = 1 << 20;
+
+  /** A message's type is this plus the order's flags. */
   private static final int ORDER_TYPE_ID = 1;
+
   private static final int MAX_SPIN_COUNT = 1000;
 
   /** Receives orders on the consumer's thread. */
   @FunctionalInterface
   interface Consumer {
     /** Returns false to leave the order in the queue. */
-    boolean acceptOrder(long stampNs, DirectBuffer payload, int offset, int length);
+    boolean acceptOrder(long stampNs, int flags, DirectBuffer payload, int offset, int length);
   }
 
   private final OneToOneRingBuffer ring =
@@ -64,8 +67,8 @@ final class OrderHandoff {
   }
 
   /** Appends an order; returns false if the queue is full. For the producer. */
-  boolean offerOrder(long stampNs, DirectBuffer payload, int offset, int length) {
-    int index = ring.tryClaim(ORDER_TYPE_ID, Long.BYTES + length);
+  boolean offerOrder(long stampNs, int flags, DirectBuffer payload, int offset, int length) {
+    int index = ring.tryClaim(ORDER_TYPE_ID + flags, Long.BYTES + length);
     if (index < 0) {
       return false;
     }
@@ -95,7 +98,11 @@ final class OrderHandoff {
   private ControlledMessageHandler.Action transferOrder(
       int typeId, DirectBuffer buffer, int index, int length) {
     if (!consumer.acceptOrder(
-        buffer.getLong(index), buffer, index + Long.BYTES, length - Long.BYTES)) {
+        buffer.getLong(index),
+        typeId - ORDER_TYPE_ID,
+        buffer,
+        index + Long.BYTES,
+        length - Long.BYTES)) {
       return ControlledMessageHandler.Action.ABORT;
     }
     transferredLength += length;

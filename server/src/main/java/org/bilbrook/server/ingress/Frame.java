@@ -24,6 +24,9 @@ final class Frame {
   /** Orders whose stamp differs from their predecessor's; a basket shares one clock reading. */
   int stampCount;
 
+  /** The union of the records' flags. */
+  int flags;
+
   int recordsOffset;
   int recordsLength;
   int minTimeOffsetNs;
@@ -51,6 +54,13 @@ final class Frame {
     recordsOffset = GatewayMessages.getBodyOffset(message, offset);
     recordsLength = offset + length - recordsOffset;
     scanRecords();
+    checkFlags();
+  }
+
+  private void checkFlags() {
+    if (flags != 0) {
+      throw new FormatException("a payloadLength has the unknown flags 0x%x".formatted(flags));
+    }
   }
 
   /** Removes the first {@code count} orders, which arrived before. */
@@ -76,6 +86,7 @@ final class Frame {
     int previousOffsetNs = 0;
     int changeCount = 0;
     long inversionNs = 0;
+    int flagUnion = 0;
     for (int index = 0; index < orderCount; index++) {
       if (position + OrderRecord.HEADER_LENGTH > limit) {
         throw new FormatException("the frame ends before order " + index + " of " + orderCount);
@@ -85,6 +96,7 @@ final class Frame {
         throw new FormatException(
             "payloadLength is " + payloadLength + ", above " + Limits.MAX_PAYLOAD_LENGTH);
       }
+      flagUnion |= OrderRecord.getFlags(buffer, position);
       int timeOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
       changeCount += index == 0 || timeOffsetNs != previousOffsetNs ? 1 : 0;
       previousOffsetNs = timeOffsetNs;
@@ -99,6 +111,7 @@ final class Frame {
               .formatted(orderCount, position - recordsOffset, recordsLength));
     }
     stampCount = changeCount;
+    flags = flagUnion;
     maxInversionNs = inversionNs;
     minTimeOffsetNs = minOffsetNs;
     maxTimeOffsetNs = maxOffsetNs;
