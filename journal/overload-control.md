@@ -63,7 +63,8 @@ A surge without a throttle saturated the load generator first, and measured noth
 ## What remains
 
 - When all 30 gateways are equally heavy, one of two seeds took 529 ms at the start of the surge.
+- Shortly after a load near the capacity, the slowest outcome of a surge took 513 to 623 ms in eight seeds, against 270 to 292 ms in three without that load. No test covers this case.
 - A gateway that offers more than its worker can read waits in its own buffer. At 800,000 orders a second on a saturated worker, its refusals took 1.4 s.
 - Workers tend toward equal shares, so the limit of a gateway depends on its worker's other gateways.
 - A loss of capacity at a steady load still counts as a fault for about 3 s, in which the backlog grows.
-- With slow commits, [the admitted rate oscillates](bugs/admitted-rate-oscillates.md).
+- With slow commits, [a steady admitted rate needs a longer queue](bugs/admitted-rate-oscillates.md).

@@ -120,7 +120,7 @@
     <field name="positionNs" id="8" type="int64" description="The market time at which the leader last received a fragment of this source, or declined to read one"/>
     <field name="mustEvacuate" id="2" type="Flag" description="The source is draining or excluded, and tells its gateways to move"/>
     <field name="frameIntervalNs" id="5" type="int32" description="The largest that a source with sessions requires"/>
-    <field name="commitDelayNs" id="6" type="int64" description="From the arrival of the source's closed slot to its commit, without a queue: the wait for the slowest source, and the usual commit time"/>
+    <field name="commitDelayNs" id="6" type="int64" description="From the arrival of the source's closed slot to its commit, without a queue: the wait for the slowest source, and four times the median commit time"/>
     <group name="displacedGateways" id="3" description="Gateways of failing, draining or excluded sources. The source sends Move to those that have a standby connection to it">
       <field name="gatewayId" id="4" type="uint16"/>
     </group>

@@ -16,7 +16,7 @@ import org.bilbrook.transport.Connection;
  * are resent to a new leader, so that a failover refuses no order. Each fragment is preceded by the
  * clock summaries since the previous one, so that a flag keeps its position in a backlog.
  */
-final class FragmentQueue {
+final class FragmentQueue implements Backlog {
   private static final int INITIAL_CAPACITY = 2 * 1024;
 
   /** A longer fragment is sealed before the next run, far below the leader's limit. */
@@ -105,18 +105,18 @@ final class FragmentQueue {
     return retainedBytes;
   }
 
-  /** Returns the total length of the sealed, unresolved fragments, without their results. */
-  long getBacklogLength() {
+  @Override
+  public long getBacklogLength() {
     return sealedLength - resolvedLength;
   }
 
-  /** Returns the total length of all fragments that have been resolved, without their results. */
-  long getResolvedLength() {
+  @Override
+  public long getResolvedLength() {
     return resolvedLength;
   }
 
-  /** Returns the time since the oldest unresolved fragment was sealed, or 0 if there is none. */
-  long getBacklogAgeNs(long nowNs) {
+  @Override
+  public long getBacklogAgeNs(long nowNs) {
     Fragment oldest = sent.isEmpty() ? unsent.peekFirst() : sent.peekFirst();
     return oldest == null ? 0 : nowNs - oldest.sealTimeNs;
   }

@@ -10,7 +10,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * fault's, and is a reason to refuse only if it is far more than one fault causes.
  *
  * <p>A refusal is logged behind the backlog, so the admitted rate then keeps the queue short. Delay
- * that remains without a queue does not lower that rate. See journal/overload-control.md.
+ * that remains without a queue does not lower that rate. Outcomes arrive in bursts up to one base
+ * delay apart, so the control loop's time constants grow in proportion to a long base delay, which
+ * keeps its gain constant. See journal/overload-control.md.
  */
 final class OverloadDetector {
   /** The queue that the admitted rate maintains. */
@@ -64,7 +66,7 @@ final class OverloadDetector {
   /** Leaves capacity for light senders behind any backlog. */
   private static final double MIN_ADMITTED_SHARE = 0.3;
 
-  private final FragmentQueue fragments;
+  private final Backlog backlog;
   private boolean isOverloaded;
   private boolean isSheddingOutage;
   private double fastBytesPerNs;
@@ -81,8 +83,8 @@ final class OverloadDetector {
   private long previousResolvedLength;
   private long previousBacklogLength;
 
-  OverloadDetector(FragmentQueue fragments, long nowNs) {
-    this.fragments = fragments;
+  OverloadDetector(Backlog backlog, long nowNs) {
+    this.backlog = backlog;
     progressTimeNs = nowNs;
     outageEndNs = nowNs;
     limitTimeNs = nowNs - OVERLOAD_MEMORY_NS;
@@ -101,7 +103,7 @@ final class OverloadDetector {
   double computeAdmittedBytesPerNs() {
     double targetLength = BASE_QUEUE_LENGTH + slowBytesPerNs * getTargetDelayNs();
     double correctionBytesPerNs =
-        (targetLength - fragments.getBacklogLength()) / CORRECTION_TIME_NS;
+        (targetLength - backlog.getBacklogLength()) / scaleDurationNs(CORRECTION_TIME_NS);
     return slowBytesPerNs
         + Math.max(correctionBytesPerNs, (MIN_ADMITTED_SHARE - 1) * slowBytesPerNs);
   }
@@ -113,13 +115,13 @@ final class OverloadDetector {
    * @param currentBaseDelayNs the time from an order's arrival to its outcome without a queue
    */
   void endPeriod(long elapsedNs, double demandBytesPerNs, long currentBaseDelayNs, long nowNs) {
-    long backlogLength = fragments.getBacklogLength();
-    long resolvedLength = fragments.getResolvedLength() - previousResolvedLength;
+    long backlogLength = backlog.getBacklogLength();
+    long resolvedLength = backlog.getResolvedLength() - previousResolvedLength;
     long admittedLength = resolvedLength + backlogLength - previousBacklogLength;
     previousResolvedLength += resolvedLength;
     previousBacklogLength = backlogLength;
     progressTimeNs = resolvedLength > 0 ? nowNs : progressTimeNs;
-    boolean isProgressing = nowNs - progressTimeNs <= MAX_PROGRESS_GAP_NS;
+    boolean isProgressing = nowNs - progressTimeNs <= scaleDurationNs(MAX_PROGRESS_GAP_NS);
     outageEndNs = nowNs - progressTimeNs > MIN_OUTAGE_NS ? nowNs : outageEndNs;
     if (isProgressing) {
       updateRates(resolvedLength, elapsedNs);
@@ -140,29 +142,36 @@ final class OverloadDetector {
   }
 
   private void updateState(double demandBytesPerNs, long nowNs) {
-    long ageNs = fragments.getBacklogAgeNs(nowNs);
+    long ageNs = backlog.getBacklogAgeNs(nowNs);
     if (isOverloaded) {
       boolean isCausedByLoad =
           excessLength > 0 || demandBytesPerNs > SUSTAINABLE_PEAK_SHARE * peakBytesPerNs;
       limitTimeNs = demandBytesPerNs > computeAdmittedBytesPerNs() ? nowNs : limitTimeNs;
       isOverloaded =
-          (isCausedByLoad || isSheddingOutage) && nowNs - limitTimeNs < CAPACITY_MEASUREMENT_NS;
+          (isCausedByLoad || isSheddingOutage)
+              && nowNs - limitTimeNs < scaleDurationNs(CAPACITY_MEASUREMENT_NS);
     } else if (ageNs > IN_FLIGHT_AGE_NS
         && (isSheddingOutage || excessLength > computeMaxExcessLength(ageNs))) {
       isOverloaded = true;
       limitTimeNs = nowNs;
-      slowBytesPerNs = Math.max(slowBytesPerNs, fastBytesPerNs);
+      // The slow average still shows the load before the surge.
+      slowBytesPerNs = Math.max(peakBytesPerNs, fastBytesPerNs);
     }
     isSheddingOutage &= isOverloaded;
+  }
+
+  /** Scales {@code durationNs} by the factor that makes the slow average span a base delay. */
+  private double scaleDurationNs(long durationNs) {
+    return durationNs * Math.max(1, baseDelayNs / SLOW_TIME_CONSTANT_NS);
   }
 
   private void updateRates(long resolvedLength, long elapsedNs) {
     fastBytesPerNs =
         (fastBytesPerNs * FAST_TIME_CONSTANT_NS + resolvedLength)
             / (FAST_TIME_CONSTANT_NS + elapsedNs);
+    double timeConstantNs = scaleDurationNs(SLOW_TIME_CONSTANT_NS);
     slowBytesPerNs =
-        (slowBytesPerNs * SLOW_TIME_CONSTANT_NS + resolvedLength)
-            / (SLOW_TIME_CONSTANT_NS + elapsedNs);
+        (slowBytesPerNs * timeConstantNs + resolvedLength) / (timeConstantNs + elapsedNs);
     peakBytesPerNs =
         Math.max(
             slowBytesPerNs,

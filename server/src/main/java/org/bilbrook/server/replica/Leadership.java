@@ -41,6 +41,12 @@ final class Leadership {
   /** A model is published again this often, so that a new participant can replay it. */
   private static final long MODEL_REPEAT_INTERVAL_NS = 10_000_000_000L;
 
+  /**
+   * The longest time from a slot's closure to its commit without a queue, in median commit times.
+   * Under group commit an entry takes up to two, and a slot can wait as long for a free entry.
+   */
+  private static final int MAX_COMMIT_DELAY_RATIO = 4;
+
   /** A horizon that is further behind market time than this is working through a backlog. */
   private static final long MIN_BACKLOG_AGE_NS = 100_000_000;
 
@@ -281,7 +287,8 @@ final class Leadership {
       if (source.link != null) {
         // A source that has not reported yet gives no time to compare with.
         long waitNs = closedThroughNs > 0 ? source.getCompleteThroughNs() - closedThroughNs : 0;
-        source.link.setCommitDelayNs(Math.max(0, waitNs) + proposals.getUsualCommitNs());
+        source.link.setCommitDelayNs(
+            Math.max(0, waitNs) + MAX_COMMIT_DELAY_RATIO * proposals.getUsualCommitNs());
       }
     }
   }
