@@ -6,7 +6,7 @@
   sinceVersion, and raise the version. The id equals that of admin.xml, but the versions are independent.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.registry" id="6" version="2" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.registry" id="6" version="3" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="RegistryDocument" id="6">
@@ -26,6 +26,7 @@
       <data name="tokenHash" id="7" type="text"/>
       <data name="previousTokenHash" id="11" type="text" sinceVersion="2"/>
       <data name="zone" id="12" type="text" sinceVersion="2"/>
+      <data name="readOnlyTokenHash" id="20" type="text" sinceVersion="3"/>
     </group>
   </sbe:message>
 

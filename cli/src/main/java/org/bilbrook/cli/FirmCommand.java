@@ -180,6 +180,32 @@ final class FirmCommand {
         });
   }
 
+  @Command(
+      name = "read-only",
+      description = {
+        "Issue or replace a firm's read-only credentials, as for a drop copy.",
+        "They receive its feed and private results, and can submit nothing."
+      })
+  void issueReadOnlyCredentials(
+      @Mixin ClusterOptions cluster,
+      @Mixin OutputOptions output,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--revoke", description = "Revoke them instead.") boolean isRevoking)
+      throws IOException {
+    if (isRevoking) {
+      applyChange(cluster, manager -> manager.revokeReadOnlyToken(name));
+      System.out.println("Revoked the read-only credentials of " + name);
+      return;
+    }
+    output.checkWritable();
+    // No firm's name has this separator.
+    Path file = output.getFile(name + "@read-only");
+    applyChange(
+        cluster,
+        manager -> SecretFiles.writeSecret(file, manager.issueReadOnlyToken(name).toFileText()));
+    System.out.println("Wrote " + file);
+  }
+
   @Command(name = "suspend", description = "Refuse a firm's orders. It keeps its token and feed.")
   void suspendFirm(@Mixin ClusterOptions cluster, @Parameters(paramLabel = "NAME") String name)
       throws IOException {

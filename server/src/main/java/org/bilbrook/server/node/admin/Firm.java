@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.admin;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
@@ -48,11 +49,16 @@ public record Firm(
         gatewayIds,
         NO_ZONE,
         FirmLimits.NONE,
-        new FirmAccess(tokenHash, "", 0, false, false));
+        new FirmAccess(tokenHash, "", 0, "", false, false));
   }
 
   public boolean hasRole(FirmRole role) {
     return roles.contains(role);
+  }
+
+  /** Returns whether a role permits the full feed or the results. */
+  public boolean hasFeedRole() {
+    return hasRole(FirmRole.PARTICIPANT) || hasRole(FirmRole.RESULTS);
   }
 
   public boolean isSuspended() {
@@ -93,5 +99,19 @@ public record Firm(
 
   Firm withGatewayIds(List<Integer> newGatewayIds) {
     return new Firm(id, name, roles, newGatewayIds, zone, limits, access);
+  }
+
+  /** Returns the firm as its read-only token authenticates it, without a role that submits. */
+  Firm restrictToFeed() {
+    Set<FirmRole> feedRoles = EnumSet.of(FirmRole.PARTICIPANT, FirmRole.RESULTS);
+    feedRoles.retainAll(roles);
+    return new Firm(
+        id,
+        name,
+        feedRoles,
+        gatewayIds,
+        zone,
+        limits,
+        access.withSingleToken(access.readOnlyTokenHash()));
   }
 }

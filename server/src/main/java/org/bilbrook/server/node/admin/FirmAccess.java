@@ -6,6 +6,7 @@ package org.bilbrook.server.node.admin;
  * @param tokenHash SHA-256 of the firm's token, in hexadecimal
  * @param previousTokenHash hash of the token before the last rotation, or empty without an overlap
  * @param overlapEndMs Unix time at which {@code previousTokenHash} expires
+ * @param readOnlyTokenHash hash of a token that permits only the firm's feed, or empty
  * @param isSuspended whether the firm's orders are refused; it keeps its token and its feed
  * @param isRevoked whether the firm's logons are refused
  */
@@ -13,6 +14,7 @@ public record FirmAccess(
     String tokenHash,
     String previousTokenHash,
     long overlapEndMs,
+    String readOnlyTokenHash,
     boolean isSuspended,
     boolean isRevoked) {
   /** Returns whether the token before the last rotation is still accepted at {@code unixTimeMs}. */
@@ -21,20 +23,28 @@ public record FirmAccess(
   }
 
   public FirmAccess withSuspended(boolean value) {
-    return new FirmAccess(tokenHash, previousTokenHash, overlapEndMs, value, isRevoked);
+    return new FirmAccess(
+        tokenHash, previousTokenHash, overlapEndMs, readOnlyTokenHash, value, isRevoked);
   }
 
   public FirmAccess withRevoked(boolean value) {
-    return new FirmAccess(tokenHash, previousTokenHash, overlapEndMs, isSuspended, value);
+    return new FirmAccess(
+        tokenHash, previousTokenHash, overlapEndMs, readOnlyTokenHash, isSuspended, value);
   }
 
-  /** Returns a copy in which only {@code newTokenHash} authenticates the firm. */
+  /** Returns a copy in which {@code newTokenHash} replaces the current and the previous token. */
   FirmAccess withSingleToken(String newTokenHash) {
-    return new FirmAccess(newTokenHash, "", 0, isSuspended, isRevoked);
+    return new FirmAccess(newTokenHash, "", 0, readOnlyTokenHash, isSuspended, isRevoked);
   }
 
   /** Returns a copy in which the current token stays valid until {@code newOverlapEndMs}. */
   FirmAccess withOverlappingToken(String newTokenHash, long newOverlapEndMs) {
-    return new FirmAccess(newTokenHash, tokenHash, newOverlapEndMs, isSuspended, isRevoked);
+    return new FirmAccess(
+        newTokenHash, tokenHash, newOverlapEndMs, readOnlyTokenHash, isSuspended, isRevoked);
+  }
+
+  FirmAccess withReadOnlyToken(String newTokenHash) {
+    return new FirmAccess(
+        tokenHash, previousTokenHash, overlapEndMs, newTokenHash, isSuspended, isRevoked);
   }
 }

@@ -78,6 +78,25 @@ public final class FirmManager {
         .toList();
   }
 
+  /** Returns new credentials that permit only the firm's feed. They replace earlier such ones. */
+  public Credentials issueReadOnlyToken(String name) throws IOException {
+    String token = generateToken();
+    String hash = FirmRegistry.hashToken(token);
+    FirmRegistry registry = updateFirm(name, firm -> RegistryEditor.setReadOnlyToken(firm, hash));
+    return new Credentials(
+        name,
+        token,
+        caCertificate,
+        List.of(),
+        List.of(),
+        client.getCluster().getRelayEndpoints(RegistryEditor.getFirm(registry, name).id()));
+  }
+
+  /** Ends the sessions of the firm's read-only token, and refuses its logons. */
+  public void revokeReadOnlyToken(String name) throws IOException {
+    updateFirm(name, firm -> firm.withAccess(firm.access().withReadOnlyToken("")));
+  }
+
   /** Ends the firm's sessions and refuses its logons. Its ids stay reserved. */
   public void revokeFirm(String name) throws IOException {
     updateFirm(name, firm -> firm.withRevoked(true));
@@ -223,9 +242,7 @@ public final class FirmManager {
         firm.gatewayIds().isEmpty()
             ? List.of()
             : cluster.getIngressEndpoints(firm.gatewayIds().getFirst()),
-        firm.hasRole(FirmRole.PARTICIPANT) || firm.hasRole(FirmRole.RESULTS)
-            ? cluster.getRelayEndpoints(firm.id())
-            : List.of());
+        firm.hasFeedRole() ? cluster.getRelayEndpoints(firm.id()) : List.of());
   }
 
   private String generateToken() {

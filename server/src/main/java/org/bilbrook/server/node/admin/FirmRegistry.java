@@ -158,6 +158,9 @@ public final class FirmRegistry {
       // The session records the token that it presented, so that it ends with the overlap.
       return firm.withAccess(access.withSingleToken(tokenHash));
     }
+    if (access.readOnlyTokenHash().equals(tokenHash)) {
+      return firm.restrictToFeed();
+    }
     return access.tokenHash().equals(tokenHash) ? firm : null;
   }
 }

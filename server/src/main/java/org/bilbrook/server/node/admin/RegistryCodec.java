@@ -49,7 +49,8 @@ public final class RegistryCodec {
           .name(firm.name())
           .tokenHash(firm.access().tokenHash())
           .previousTokenHash(firm.access().previousTokenHash())
-          .zone(firm.zone());
+          .zone(firm.zone())
+          .readOnlyTokenHash(firm.access().readOnlyTokenHash());
     }
     return Arrays.copyOf(buffer.byteArray(), encoder.limit());
   }
@@ -98,13 +99,17 @@ public final class RegistryCodec {
             !isVersion1 && entry.cancelsOnDisconnect() != 0);
     // Text fields are read in schema order. One that the document's version lacks is empty.
     String name = entry.name();
+    String tokenHash = entry.tokenHash();
+    String previousTokenHash = entry.previousTokenHash();
+    String zone = entry.zone();
     var access =
         new FirmAccess(
-            entry.tokenHash(),
-            entry.previousTokenHash(),
+            tokenHash,
+            previousTokenHash,
             isVersion1 ? 0 : entry.overlapEndMs(),
+            entry.readOnlyTokenHash(),
             !isVersion1 && entry.isSuspended() != 0,
             entry.isRevoked() != 0);
-    return new Firm(firmId, name, roles, gatewayIds, entry.zone(), limits, access);
+    return new Firm(firmId, name, roles, gatewayIds, zone, limits, access);
   }
 }

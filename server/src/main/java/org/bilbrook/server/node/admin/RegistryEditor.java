@@ -75,7 +75,11 @@ final class RegistryEditor {
       throw createRevokedError(firm);
     }
     if (rotation.overlap().isZero()) {
-      return access.withSingleToken(tokenHash).withRevoked(false);
+      // Every token of a revoked firm may be compromised.
+      return access
+          .withSingleToken(tokenHash)
+          .withReadOnlyToken(firm.isRevoked() ? "" : access.readOnlyTokenHash())
+          .withRevoked(false);
     }
     if (access.hasOverlap(unixTimeMs)) {
       throw new IllegalArgumentException(
@@ -83,6 +87,17 @@ final class RegistryEditor {
               .formatted(firm.name(), Instant.ofEpochMilli(access.overlapEndMs())));
     }
     return access.withOverlappingToken(tokenHash, unixTimeMs + rotation.overlap().toMillis());
+  }
+
+  static Firm setReadOnlyToken(Firm firm, String tokenHash) {
+    if (firm.isRevoked()) {
+      throw createRevokedError(firm);
+    }
+    if (!firm.hasFeedRole()) {
+      throw new IllegalArgumentException(
+          firm.name() + " has neither the participant nor the results role, so it has no feed");
+    }
+    return firm.withAccess(firm.access().withReadOnlyToken(tokenHash));
   }
 
   /** Results are never refused, so the suspension of a publisher would have no effect. */
