@@ -54,3 +54,29 @@ Seeds that were not used for tuning, before and after. The second figure include
   - With 600 gateways and a skew of 500 µs, reports of over about 100 µs count as uninformative. Trusting them up to 500 µs, with a class for such skews, lowered 0.154 to 0.036, but raised the mean of all kinds to 0.108.
   - Fitting the share of wide reports that are as large as their errors (commit afa6fc7d) lowered that 0.154 to 0.011, and the mean to 0.096. On held-out kinds
     (`sweep --kinds 50 --markets 2 --seed 5151`), 25 instead of 26 missed a limit. But it miscorrected a good clock on an uneven path in `MarketFitTest`.
+
+## Averaging over usual markets
+
+For clocks without a tight report, `MarketHypotheses` averages over five populations of clocks and the fitted one, two models of the paths, and the error of the paths' variance.
+In the second model a group has a common floor, so its shortest round trips are its most even paths. Each step was measured offline, on tuning markets:
+
+| Step | Effect |
+|---|---|
+| The populations and the floor | Mean pooled error with 30 gateways at a span of 100 µs and 100 at 200: from 0.130 to 0.061. The worst overconfidence of all kinds rose from 0.15 to 0.21 |
+| Accurate populations count only as far as the baselines carry evidence | That overconfidence returned to 0.15 |
+| An uncorrected error counts once more in the deviation | Markets of 4 and 10 gateways were up to 0.11 too confident, and then 0.08. They are now more often too cautious |
+| Wide reports among tight ones can mean wide errors, which are then corrected | With 100 gateways at a span of 100 µs, the residual fell from 52 to 14 µs, and the overconfidence from 0.085 to 0.047 |
+
+A ceiling on the delays as well as a floor matches the simulator's uniform paths, but raised the worst overconfidence to 0.29. In a numerical model, publishing the posterior's shape gained nothing.
+
+The criterion was fixed before its seeds were run. For it, `IdealEstimator` now scores the service's own markets, and estimates the paths' variance. That explained little of the gap, contrary to a guess.
+
+| Criterion | Before | After |
+|---|---|---|
+| Excess over the ideal estimator at most 0.04: 100 gateways at a span of 40 µs; 100 at 200; 30 at 100 | 0.007; 0.074; 0.054 | -0.006; -0.025; 0.030 |
+| The worst kind of clock among those, against the ideal | 0.243 against 0.064 | 0.206 against 0.064 |
+| Not in the criterion: the excess with 10 and with 4 gateways at 100 µs | 0.082; 0.111 | 0.073; 0.128 |
+| No kind outside the limits is over 0.08 too confident | Missed | **Missed:** 0.145 with 600 gateways, outliers, tight reports and a span of 1,000 µs |
+
+The last row took three draws of 40 kinds. The first two each had one miss, after which the last step was added in two parts. The third had none, but the first draw's kind was run beside it, and still misses.
+On that draw, the mean pooled error stayed at 0.106, the mean overconfidence fell from 0.019 to 0.012, and race accuracy was unchanged. Nine kinds became more cautious by 0.03 to 0.06.

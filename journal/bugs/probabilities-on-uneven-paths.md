@@ -22,7 +22,7 @@ those probes is therefore wrong in each one. [A skew at the usual round trip](hi
 Racing orders are close in true time, so the same gap between two published times is weaker evidence for them than for other orders. The service does not know which orders race, and
 publishes one probability for both.
 
-**Test.** Two expected failures in `AvoidableCalibrationErrorTest`. The earlier test, of one skew within its report, asked for an answer that the probes do not hold.
+**Test.** An expected failure in `AvoidableCalibrationErrorTest`. The earlier test, of one skew within its report, asked for an answer that the probes do not hold.
 
 ## With the filter
 
@@ -43,6 +43,6 @@ The last column also applies the 7 µs to references. These priors were fitted t
 ## What remains
 
 [The attribution](../calibration.md) separates sampling noise and [a limit in principle](../../docs/concepts/limits.md#probabilities-of-errors-that-probes-hide) from this bug.
-The service still recognizes accurate clocks on uneven paths later than the ideal estimator, above all with few gateways, or beside a few clocks that are far out.
-Its prior has a weight of two firms on clocks of 20 µs, its likelihood takes the paths' variance as known, and it publishes one normal for a mixture.
+With few gateways, the service still recognizes accurate clocks on uneven paths later than the ideal estimator: at a span of 100 µs its error for them is 0.21 with 30 gateways, 0.27 with 10 and 0.32 with 4,
+against 0.06. It publishes one normal for a mixture, which would be overconfident in the other case, and so presumes accurate clocks only as far as the baselines carry evidence.
 Skews of 15 to 500 µs at an equal round trip also leave 0.10 to 0.16 of overconfidence, although tight reports reveal some of them.

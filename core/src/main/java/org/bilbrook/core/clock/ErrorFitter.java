@@ -81,8 +81,15 @@ final class ErrorFitter {
     /** The gateway's share of its firm's one vote. */
     final double vote;
 
-    final double pathVariance;
+    final double usualPathVariance;
+    final double flooredPathVariance;
+    final double logVarianceError;
     final int groupIndex;
+    double pathVariance;
+
+    /** The shares of the classes of clock under which its deviation is published. */
+    double[] publishedShares = {};
+
     Mean centre = new Mean(0, 0);
     Mean skew = new Mean(0, 0);
     ZoneBias.Estimate bias = ZoneBias.Estimate.NONE;
@@ -95,12 +102,23 @@ final class ErrorFitter {
     double correctionNs;
 
     Gateway(
-        ClockSummary summary, ErrorModel model, double vote, double pathVariance, int groupIndex) {
+        ClockSummary summary,
+        ErrorModel model,
+        double vote,
+        double pathVariance,
+        PathGroup group,
+        int groupIndex) {
       this.groupIndex = groupIndex;
       this.summary = summary;
       this.model = model;
       this.vote = vote;
       this.pathVariance = pathVariance;
+      usualPathVariance = pathVariance;
+      flooredPathVariance =
+          Math.min(
+              group.computeFlooredVariance(summary, pathVariance),
+              1 + Numbers.square(2 * getDelayNs()));
+      logVarianceError = group.computeLogVarianceError();
     }
 
     double getDelayNs() {
@@ -141,6 +159,23 @@ final class ErrorFitter {
       }
     }
 
+    /** Returns the baseline's Fisher information on the log variance of typical clocks. */
+    double computeInformation() {
+      double clockVariance = Numbers.square(ErrorModel.TYPICAL_ERROR_NS);
+      return vote * Numbers.square(clockVariance / (clockVariance + flooredPathVariance)) / 2;
+    }
+
+    /** Computes the posterior under {@code hypothesis}, and returns its log likelihood. */
+    double applyHypothesis(MarketHypotheses.Hypothesis hypothesis, double[] skewShares) {
+      publishedShares = hypothesis.shares();
+      pathVariance =
+          usualPathVariance + hypothesis.floorShare() * (flooredPathVariance - usualPathVariance);
+      pathVariance *= Math.exp(hypothesis.pathScore() * logVarianceError);
+      model.setOutlierProbability(hypothesis.outlierShare());
+      computePosterior(skew.variance, publishedShares, skewShares);
+      return vote * Math.log(model.getDensity());
+    }
+
     /** Computes the posterior, if the centre and the skew together have {@code sharedVariance}. */
     void computePosterior(double sharedVariance, double[] shares, double[] skewShares) {
       model.computePosterior(
@@ -155,21 +190,21 @@ final class ErrorFitter {
      * @param noiseVariance the rest of the skew's variance, which counts as the path's
      */
     double computeResidualVariance(
-        double sharedVariance,
-        double noiseVariance,
-        double originNs,
-        double[] shares,
-        double[] skewShares) {
+        double sharedVariance, double noiseVariance, double originNs, double[] skewShares) {
       double squareSum = 0;
+      double sumNs = 0;
       for (int sign : new int[] {-1, 1}) {
         double offsetNs = getOffsetNs() + sign * MATCHED_SCORE * Math.sqrt(sharedVariance);
         model.computePosterior(
-            offsetNs, skew.valueNs, pathVariance + noiseVariance, shares, skewShares);
+            offsetNs, skew.valueNs, pathVariance + noiseVariance, publishedShares, skewShares);
         for (double probability : MATCHED_PROBABILITIES) {
-          squareSum += Numbers.square(model.findQuantileNs(probability) - correctionNs - originNs);
+          double residualNs = model.findQuantileNs(probability) - correctionNs - originNs;
+          sumNs += residualNs;
+          squareSum += residualNs * residualNs;
         }
       }
-      return squareSum / 4 / Numbers.square(MATCHED_SCORE);
+      // An uncorrected error is never near 0, as a normal one often is, so it counts once more.
+      return squareSum / 4 / Numbers.square(MATCHED_SCORE) + Numbers.square(sumNs / 4);
     }
 
     private double getOffsetNs() {
@@ -212,7 +247,7 @@ final class ErrorFitter {
                 Math.max(groupVariance, group.computeDistanceVariance(summary)),
                 1 + 4 * delayNs * delayNs);
         var model = new ErrorModel(summary, delayNs - minDelayNs);
-        gateways.add(new Gateway(summary, model, vote, variance, groupIndex));
+        gateways.add(new Gateway(summary, model, vote, variance, group, groupIndex));
       }
       if (groupIndex > 0 && group.members().size() > 1) {
         groups.add(List.copyOf(gateways.subList(firstIndex, gateways.size())));
@@ -237,10 +272,18 @@ final class ErrorFitter {
     double[] skewShares = new double[ErrorModel.HIDDEN_SKEW_COUNT];
     Arrays.fill(skewShares, INITIAL_HIDDEN_SKEW_SHARE);
     var typical = new ErrorFitter(groups, referenceIds, TYPICAL_CLOCKS);
-    double[] classShares =
-        typical.refineClassShares(typical.fitGateways(skewShares, true, commonShiftNs), skewShares);
+    double outlierShare =
+        typical.selectPublishedShares(
+            typical.fitGateways(skewShares, true, commonShiftNs), skewShares);
     // A fit that presumes good clocks would take a small market's wide clocks for hidden skews.
     var conservative = new ErrorFitter(groups, referenceIds, GOOD_CLOCKS);
+    for (Gateway each : conservative.gateways) {
+      if (!each.model.isReportTight()) {
+        // Only the evidence that most wide reports have wide errors changes a correction.
+        each.model.setOutlierProbability(
+            ErrorModel.OUTLIER_PROBABILITY + Math.max(0, 2 * outlierShare - 1));
+      }
+    }
     conservative.fitGateways(skewShares, false, commonShiftNs);
     conservative.workers.forEach(
         each -> findFalseShift(each, marketOffset.offsetNs(), commonShiftNs));
@@ -256,7 +299,7 @@ final class ErrorFitter {
         errorsNs[index] = 0;
       }
     }
-    double[] variances = typical.computeResidualVariances(errorsNs, classShares, skewShares);
+    double[] variances = typical.computeResidualVariances(errorsNs, skewShares);
     Map<Integer, MarketFit.Estimate> estimates = new HashMap<>();
     for (int index = 0; index < errorsNs.length; index++) {
       Gateway gateway = conservative.gateways.get(index);
@@ -318,10 +361,26 @@ final class ErrorFitter {
     return shares;
   }
 
-  /** Returns the converged shares of the classes of clock, under the fitted centres and skews. */
-  private double[] refineClassShares(double[] shares, double[] skewShares) {
+  /**
+   * Converges the shares under the fitted centres and skews, and weighs them against others.
+   * Returns the share of outliers among the clocks without a tight report.
+   */
+  private double selectPublishedShares(double[] shares, double[] skewShares) {
     gateways.forEach(each -> each.computePosterior(each.skew.variance, shares, skewShares));
-    return fitClassShares(shares, REFINEMENT_COUNT);
+    double[] fittedShares = fitClassShares(shares, REFINEMENT_COUNT);
+    gateways.forEach(each -> each.publishedShares = fittedShares);
+    List<Gateway> loose = gateways.stream().filter(each -> !each.model.isReportTight()).toList();
+    if (loose.isEmpty()) {
+      return 0;
+    }
+    double information = loose.stream().mapToDouble(Gateway::computeInformation).sum();
+    MarketHypotheses.Hypothesis mean =
+        new MarketHypotheses(fittedShares, (double) loose.size() / gateways.size(), information)
+            .computeMean(
+                it ->
+                    loose.stream().mapToDouble(each -> each.applyHypothesis(it, skewShares)).sum());
+    loose.forEach(each -> each.applyHypothesis(mean, skewShares));
+    return mean.outlierShare();
   }
 
   /**
@@ -330,8 +389,7 @@ final class ErrorFitter {
    * changes no order within it. So all are relative to the largest group, whose shared error counts
    * for the others.
    */
-  private double[] computeResidualVariances(
-      double[] errorsNs, double[] shares, double[] skewShares) {
+  private double[] computeResidualVariances(double[] errorsNs, double[] skewShares) {
     if (gateways.isEmpty()) {
       return new double[0];
     }
@@ -344,7 +402,7 @@ final class ErrorFitter {
     for (int index = 0; index < errorsNs.length; index++) {
       Gateway each = gateways.get(index);
       each.correctionNs = errorsNs[index] - each.bias.valueNs();
-      each.computePosterior(each.skew.variance, shares, skewShares);
+      each.computePosterior(each.skew.variance, each.publishedShares, skewShares);
     }
     double originNs =
         findMedian(origin, each -> each.model.findQuantileNs(0.5) - each.correctionNs).valueNs;
@@ -369,12 +427,10 @@ final class ErrorFitter {
                   centreVariance + skewVariance,
                   each.skew.variance - skewVariance,
                   originNs,
-                  shares,
                   skewShares)
               + each.bias.variance();
       if (each.groupIndex == origin.get(0).groupIndex) {
-        double ownVariance =
-            each.computeResidualVariance(centreVariance, 0, originNs, shares, skewShares);
+        double ownVariance = each.computeResidualVariance(centreVariance, 0, originNs, skewShares);
         originVariance += (variances[index] - ownVariance) / origin.size();
         variances[index] = ownVariance;
       }

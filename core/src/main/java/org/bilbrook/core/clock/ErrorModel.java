@@ -25,7 +25,7 @@ final class ErrorModel {
   private static final double REPORT_ALLOWANCE_NS = 7_000;
 
   // Clocks far outside every class, and those that are not synchronized at all.
-  private static final double OUTLIER_PROBABILITY = 0.01;
+  static final double OUTLIER_PROBABILITY = 0.01;
   private static final double OUTLIER_DEVIATION_NS = 200_000;
   private static final double UNSYNCHRONIZED_PROBABILITY = 1e-5;
 
@@ -62,6 +62,7 @@ final class ErrorModel {
   private final double[] deviationsNs = new double[MAX_COMPONENT_COUNT];
   private final double[] offsetVariances = new double[MAX_COMPONENT_COUNT];
   private final double[] skewShares = new double[HIDDEN_SKEW_COUNT];
+  private double outlierProbability = OUTLIER_PROBABILITY;
   private int componentCount;
   private double offsetNs;
   private double groupSkewNs;
@@ -102,14 +103,13 @@ final class ErrorModel {
     for (int index = 0; index < CLASS_COUNT - 1; index++) {
       addClock(classShares[index], 0, Math.min(maxDeviationNs, CLASS_DEVIATIONS_NS[index]));
     }
-    boolean isReportTight = maxDeviationNs < MAX_TIGHT_DEVIATION_NS;
     addClock(
-        isReportTight ? classShares[CLASS_COUNT - 1] : 0,
+        isReportTight() ? classShares[CLASS_COUNT - 1] : 0,
         0,
         Math.min(maxDeviationNs, MAX_TIGHT_DEVIATION_NS));
     // A report that a shift has exceeded may never have been true.
     double outlierNs = Math.max(maxDeviationNs, Math.abs(path.shiftNs()) - path.errorLimitNs());
-    addClock(OUTLIER_PROBABILITY, 0, Math.min(outlierNs, OUTLIER_DEVIATION_NS));
+    addClock(outlierProbability, 0, Math.min(outlierNs, OUTLIER_DEVIATION_NS));
     addClock(UNSYNCHRONIZED_PROBABILITY, 0, OUTLIER_DEVIATION_NS + Math.abs(offsetNs));
     if (Math.abs(path.shiftNs()) > CLASS_DEVIATIONS_NS[1]) {
       addClock(REPAIR_PROBABILITY, -path.shiftNs(), Math.min(maxDeviationNs, TYPICAL_ERROR_NS));
@@ -119,6 +119,20 @@ final class ErrorModel {
   /** Returns the deviation of a steady error that is uniform within what {@code limitNs} leaves. */
   static double estimateDeviationNs(double limitNs) {
     return Math.max(limitNs / 6, (limitNs - REPORT_ALLOWANCE_NS) / Math.sqrt(3));
+  }
+
+  boolean isReportTight() {
+    return estimateDeviationNs(path.errorLimitNs()) < MAX_TIGHT_DEVIATION_NS;
+  }
+
+  /** Sets the prior probability of a clock far outside every class, for later posteriors. */
+  void setOutlierProbability(double probability) {
+    outlierProbability = probability;
+  }
+
+  /** Returns the density of the offset under the priors, up to a constant factor. */
+  double getDensity() {
+    return weightSum;
   }
 
   double getClassProbability(int classIndex) {

@@ -18,6 +18,12 @@ record PathGroup(List<ClockSummary> members, double variance) {
   private static final double DISTANCE_VARIANCE_RATIO = 1.5;
   private static final double MIN_VARIANCE = Numbers.square(1_000);
 
+  /** Fewer members do not show a floor. */
+  private static final int MIN_FLOOR_SIZE = 8;
+
+  /** Keeps the mean of {@link #computeFlooredVariance} at the group's variance. */
+  private static final double UPPER_HALF_VARIANCE_RATIO = 1.35;
+
   /** The probability that evenly spread round trips yield a group by chance. */
   private static final double CHANCE_PROBABILITY = 0.003;
 
@@ -62,11 +68,40 @@ record PathGroup(List<ClockSummary> members, double variance) {
   }
 
   /**
+   * Returns the standard error of the logarithm of {@link #variance}, limited for a small group.
+   */
+  double computeLogVarianceError() {
+    return Math.sqrt(2.0 / Math.max(MIN_FLOOR_SIZE, members.size() - 1));
+  }
+
+  /**
    * Returns the variance of an asymmetry that is as large as a member's distance from its peers.
    */
   double computeDistanceVariance(ClockSummary summary) {
     return DISTANCE_VARIANCE_RATIO
         * Numbers.square(summary.path().halfRoundTripNs() - getMedianDelayNs());
+  }
+
+  /**
+   * Returns the variance of a member's asymmetry if no direction of any path is shorter than the
+   * group's floor. A round trip near twice that floor then leaves no room for an asymmetry.
+   *
+   * @param usualVariance the result for a small group, or a member far from the others
+   */
+  double computeFlooredVariance(ClockSummary summary, double usualVariance) {
+    double deviationNs = Math.sqrt(variance);
+    double distanceNs = summary.path().halfRoundTripNs() - getMedianDelayNs();
+    if (members.size() < MIN_FLOOR_SIZE || Math.abs(distanceNs) > 3 * deviationNs) {
+      return usualVariance;
+    }
+    // The floor is well below the median, and somewhat below the shortest member.
+    double depthNs =
+        Math.max(
+            2.5 * deviationNs,
+            getMedianDelayNs() - members.get(0).path().halfRoundTripNs() + 0.3 * deviationNs);
+    return UPPER_HALF_VARIANCE_RATIO
+        * variance
+        * Numbers.square(Math.min(1, 1 + distanceNs / depthNs));
   }
 
   /**

@@ -1,17 +1,26 @@
 package org.bilbrook.tools.simulate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.commons.math3.distribution.ChiSquaredDistribution;
 import org.apache.commons.math3.distribution.EnumeratedIntegerDistribution;
+import org.apache.commons.math3.distribution.NormalDistribution;
 import org.apache.commons.math3.random.Well19937c;
 import org.apache.commons.math3.stat.StatUtils;
 import org.apache.commons.math3.util.MathArrays;
+import org.bilbrook.tools.scenario.SimulatedPath;
+import org.bilbrook.tools.scenario.Workload;
 
 /**
- * The exact Bayesian answer in markets without reports or skews, as a measure of the calibration
- * error that probes leave unavoidable. It knows the distribution of the paths and every {@link
- * MarketKind.Clocks}, but not which of them the market has. Times are in microseconds.
+ * The Bayesian answer in markets without reports or skews, as a measure of the calibration error
+ * that probes leave unavoidable. It has each path's exact round trip and baseline, and knows every
+ * {@link MarketKind.Clocks}, but not which of them the market has. It takes asymmetries as normal,
+ * with a variance that it estimates from the round trips. Times are in microseconds.
  */
 final class IdealEstimator {
   private static final int MAX_ERROR_US = 300;
@@ -22,8 +31,9 @@ final class IdealEstimator {
           .map(IdealEstimator::createPrior)
           .toArray(double[][]::new);
 
-  private static final int TOTAL_GATEWAY_COUNT = 4000;
-  private static final int PAIRS_PER_GATEWAY = 50;
+  private static final int PAIR_COUNT = 20_000;
+  private static final int VARIANCE_COUNT = 9;
+  private static final int DELAY_DRAW_COUNT = 200;
   private static final int SAMPLE_COUNT = 256;
   private static final double PAIR_JITTER_US = 3;
 
@@ -34,17 +44,14 @@ final class IdealEstimator {
   private final SplittableRandom random = new SplittableRandom(0);
   private final Well19937c sampleRandom = new Well19937c(0);
   private final Calibration calibration = new Calibration();
-  private final MarketKind kind;
 
-  private IdealEstimator(MarketKind kind) {
-    this.kind = kind;
-  }
+  private IdealEstimator() {}
 
-  /** Returns the pooled calibration in markets with the size, clocks and span of {@code kind}. */
-  static Calibration simulateKind(MarketKind kind) {
-    var estimator = new IdealEstimator(kind);
-    for (int count = 0; count < TOTAL_GATEWAY_COUNT; count += kind.gatewayCount()) {
-      estimator.simulateMarket();
+  /** Returns the pooled calibration in the markets of {@link SweepResult#simulateKind}. */
+  static Calibration simulateKind(MarketKind kind, long firstSeed, int seedCount) {
+    var estimator = new IdealEstimator();
+    for (int index = 0; index < seedCount; index++) {
+      estimator.scoreMarket(new Workload(kind.drawMarket(firstSeed + index).scenario()));
     }
     return estimator.calibration;
   }
@@ -62,21 +69,38 @@ final class IdealEstimator {
     return Math.abs(errorUs) <= limitUs ? 1.0 / (2 * limitUs + 1) : 0;
   }
 
-  private void simulateMarket() {
-    int count = kind.gatewayCount();
-    int[] errorsUs = drawErrorsUs(createPrior(kind.clocks()), count);
-    double[][] likelihoods =
-        Arrays.stream(errorsUs).mapToObj(this::drawLikelihoods).toArray(double[][]::new);
-    double[][] posteriors = computePosteriors(likelihoods);
+  private void scoreMarket(Workload workload) {
+    int count = workload.getScenario().load().gatewayCount();
+    double[] errorsUs = new double[count];
+    double[] baselinesUs = new double[count];
+    double[] delaysUs = new double[count];
+    for (int index = 0; index < count; index++) {
+      SimulatedPath path = workload.createGatewayPath(index);
+      double uplinkUs = findMinDelayUs(path::drawUplinkDelayNs);
+      double downlinkUs = findMinDelayUs(path::drawDownlinkDelayNs);
+      errorsUs[index] = workload.createGatewayClock(index).getMeanErrorNs(0) / 1e3;
+      baselinesUs[index] = errorsUs[index] + (downlinkUs - uplinkUs) / 2;
+      delaysUs[index] = (downlinkUs + uplinkUs) / 2;
+    }
+    double[][] posteriors = computePosteriors(baselinesUs, StatUtils.variance(delaysUs));
+    int[] ids = IntStream.range(0, count).toArray();
+    var senders =
+        new EnumeratedIntegerDistribution(
+            sampleRandom,
+            ids,
+            Arrays.stream(ids).mapToDouble(workload::getOrdersPerSecond).toArray());
     int[][] samplesUs = new int[count][];
     int[] correctionsUs = new int[count];
     for (int index = 0; index < count; index++) {
       samplesUs[index] = drawErrorsUs(posteriors[index], SAMPLE_COUNT);
       correctionsUs[index] = Arrays.stream(samplesUs[index]).sorted().toArray()[SAMPLE_COUNT / 2];
     }
-    for (int pair = 0; pair < PAIRS_PER_GATEWAY * count; pair++) {
-      int first = random.nextInt(count);
-      int second = (first + 1 + random.nextInt(count - 1)) % count;
+    for (int pair = 0; pair < PAIR_COUNT; pair++) {
+      int first = senders.sample();
+      int second = senders.sample();
+      if (first == second) {
+        continue;
+      }
       double stampGapUs = drawGapUs() + correctionsUs[second] - correctionsUs[first];
       int earlierCount = 0;
       for (int index = 0; index < SAMPLE_COUNT; index++) {
@@ -89,38 +113,43 @@ final class IdealEstimator {
     }
   }
 
-  /** Draws a path, and returns the likelihood of the clock's baseline under each error. */
-  private double[] drawLikelihoods(int trueErrorUs) {
-    // Half the difference of two uniform delays is triangular.
-    double limitUs = kind.delaySpanUs() / 2.0;
-    double uplinkShare = random.nextDouble();
-    double downlinkShare = random.nextDouble();
-    double baselineUs = trueErrorUs + limitUs * (uplinkShare - downlinkShare);
-    return Arrays.stream(ERRORS_US)
-        .mapToDouble(errorUs -> Math.max(1e-9, 1 - Math.abs(baselineUs - errorUs) / limitUs))
-        .toArray();
+  private static double findMinDelayUs(LongSupplier delaysNs) {
+    return LongStream.generate(delaysNs).limit(DELAY_DRAW_COUNT).min().orElseThrow() / 1e3;
   }
 
-  private static double[][] computePosteriors(double[][] likelihoods) {
-    double[][] evidences = new double[PRIORS.length][];
-    Arrays.setAll(
-        evidences,
-        prior ->
-            Arrays.stream(likelihoods)
-                .mapToDouble(each -> MathArrays.linearCombination(each, PRIORS[prior]))
-                .toArray());
-    double[] logWeights = Arrays.stream(evidences).mapToDouble(StatUtils::sumLog).toArray();
-    double[][] posteriors = new double[likelihoods.length][ERRORS_US.length];
-    for (int prior = 0; prior < PRIORS.length; prior++) {
-      double weight = Math.exp(logWeights[prior] - StatUtils.max(logWeights));
-      for (int gateway = 0; gateway < likelihoods.length; gateway++) {
-        for (int index = 0; index < ERRORS_US.length; index++) {
-          posteriors[gateway][index] +=
-              weight
-                  * PRIORS[prior][index]
-                  * likelihoods[gateway][index]
-                  / evidences[prior][gateway];
+  /** Averages over the kinds of clock, and over quantiles of the asymmetry's variance. */
+  private static double[][] computePosteriors(double[] baselinesUs, double sampleVariance) {
+    int count = baselinesUs.length;
+    var chiSquared = new ChiSquaredDistribution(null, count - 1);
+    List<double[][]> densities = new ArrayList<>();
+    for (int rank = 0; rank < VARIANCE_COUNT; rank++) {
+      double score = chiSquared.inverseCumulativeProbability((rank + 0.5) / VARIANCE_COUNT);
+      var asymmetry =
+          new NormalDistribution(null, 0, Math.sqrt(sampleVariance * (count - 1) / score));
+      for (double[] prior : PRIORS) {
+        double[][] joint = new double[count][ERRORS_US.length];
+        for (int gateway = 0; gateway < count; gateway++) {
+          double baselineUs = baselinesUs[gateway];
+          Arrays.setAll(
+              joint[gateway],
+              index -> prior[index] * (1e-12 + asymmetry.density(baselineUs - ERRORS_US[index])));
         }
+        densities.add(joint);
+      }
+    }
+    double[] logWeights =
+        densities.stream()
+            .mapToDouble(
+                joint -> Arrays.stream(joint).mapToDouble(it -> Math.log(StatUtils.sum(it))).sum())
+            .toArray();
+    double[][] posteriors = new double[count][ERRORS_US.length];
+    for (int hypothesis = 0; hypothesis < logWeights.length; hypothesis++) {
+      double weight = Math.exp(logWeights[hypothesis] - StatUtils.max(logWeights));
+      for (int gateway = 0; gateway < count; gateway++) {
+        double[] joint = densities.get(hypothesis)[gateway];
+        posteriors[gateway] =
+            MathArrays.ebeAdd(
+                posteriors[gateway], MathArrays.scale(weight / StatUtils.sum(joint), joint));
       }
     }
     return posteriors;
@@ -138,7 +167,7 @@ final class IdealEstimator {
     return gapUs;
   }
 
-  private boolean isFirstEarlier(double stampGapUs, int firstErrorUs, int secondErrorUs) {
+  private boolean isFirstEarlier(double stampGapUs, double firstErrorUs, double secondErrorUs) {
     return stampGapUs - secondErrorUs + firstErrorUs + PAIR_JITTER_US * random.nextGaussian() > 0;
   }
 }
