@@ -29,6 +29,10 @@ final class ErrorModel {
   private static final double OUTLIER_DEVIATION_NS = 200_000;
   private static final double UNSYNCHRONIZED_PROBABILITY = 1e-5;
 
+  // The error of an outlier whose report is wide because of that error.
+  private static final double REPORTED_ERROR_SHARE = 0.75;
+  private static final double MAX_REPORTED_DEVIATION_NS = 300_000;
+
   /** The probability that a clock's shift has repaired it, rather than broken it. */
   private static final double REPAIR_PROBABILITY = 0.02;
 
@@ -109,11 +113,18 @@ final class ErrorModel {
         Math.min(maxDeviationNs, MAX_TIGHT_DEVIATION_NS));
     // A report that a shift has exceeded may never have been true.
     double outlierNs = Math.max(maxDeviationNs, Math.abs(path.shiftNs()) - path.errorLimitNs());
-    addClock(outlierProbability, 0, Math.min(outlierNs, OUTLIER_DEVIATION_NS));
+    addClock(outlierProbability, 0, widenToReport(Math.min(outlierNs, OUTLIER_DEVIATION_NS)));
     addClock(UNSYNCHRONIZED_PROBABILITY, 0, OUTLIER_DEVIATION_NS + Math.abs(offsetNs));
     if (Math.abs(path.shiftNs()) > CLASS_DEVIATIONS_NS[1]) {
       addClock(REPAIR_PROBABILITY, -path.shiftNs(), Math.min(maxDeviationNs, TYPICAL_ERROR_NS));
     }
+  }
+
+  /** The more of the wide reports have wide errors, the closer an error is to its report. */
+  private double widenToReport(double deviationNs) {
+    double reportedNs =
+        Math.min(REPORTED_ERROR_SHARE * path.errorLimitNs(), MAX_REPORTED_DEVIATION_NS);
+    return deviationNs + outlierProbability * Math.max(0, reportedNs - deviationNs);
   }
 
   /** Returns the deviation of a steady error that is uniform within what {@code limitNs} leaves. */

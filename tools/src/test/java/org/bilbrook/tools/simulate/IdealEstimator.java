@@ -21,6 +21,9 @@ import org.bilbrook.tools.scenario.Workload;
  * that probes leave unavoidable. It has each path's exact round trip and baseline, and knows every
  * {@link MarketKind.Clocks}, but not which of them the market has. It takes asymmetries as normal,
  * with a variance that it estimates from the round trips. Times are in microseconds.
+ *
+ * <p>It has the service's constraints: the order follows its probabilities, and its corrections
+ * presume accurate clocks, because the posterior's own median would harm those.
  */
 final class IdealEstimator {
   private static final int MAX_ERROR_US = 300;
@@ -40,20 +43,40 @@ final class IdealEstimator {
   // As in ModelScorer at the order rate of a MarketKind.
   private static final double MEAN_GAP_US = 17;
   private static final int MAX_RANK_GAP = 30;
+  private static final double RACE_SPREAD_US = 15;
 
   private final SplittableRandom random = new SplittableRandom(0);
   private final Well19937c sampleRandom = new Well19937c(0);
   private final Calibration calibration = new Calibration();
 
-  private IdealEstimator() {}
+  private final double accurateOdds;
+  private long raceCount;
+  private long lostRaceCount;
 
-  /** Returns the pooled calibration in the markets of {@link SweepResult#simulateKind}. */
-  static Calibration simulateKind(MarketKind kind, long firstSeed, int seedCount) {
-    var estimator = new IdealEstimator();
+  /**
+   * The scores over several markets.
+   *
+   * @param accuracyLoss the share of racing pairs in true order under raw stamps, less that under
+   *     the corrections
+   */
+  record Result(Calibration calibration, double accuracyLoss) {}
+
+  private IdealEstimator(double accurateOdds) {
+    this.accurateOdds = accurateOdds;
+  }
+
+  /**
+   * Scores the markets of {@link SweepResult#simulateKind}.
+   *
+   * @param accurateOdds the corrections' prior odds of accurate clocks against each other kind
+   */
+  static Result simulateKind(MarketKind kind, long firstSeed, int seedCount, double accurateOdds) {
+    var estimator = new IdealEstimator(accurateOdds);
     for (int index = 0; index < seedCount; index++) {
       estimator.scoreMarket(new Workload(kind.drawMarket(firstSeed + index).scenario()));
     }
-    return estimator.calibration;
+    return new Result(
+        estimator.calibration, (double) estimator.lostRaceCount / estimator.raceCount);
   }
 
   private static double[] createPrior(MarketKind.Clocks clocks) {
@@ -82,7 +105,9 @@ final class IdealEstimator {
       baselinesUs[index] = errorsUs[index] + (downlinkUs - uplinkUs) / 2;
       delaysUs[index] = (downlinkUs + uplinkUs) / 2;
     }
-    double[][] posteriors = computePosteriors(baselinesUs, StatUtils.variance(delaysUs));
+    double variance = StatUtils.variance(delaysUs);
+    double[][] posteriors = computePosteriors(baselinesUs, variance, 1);
+    double[][] correctionPosteriors = computePosteriors(baselinesUs, variance, accurateOdds);
     int[] ids = IntStream.range(0, count).toArray();
     var senders =
         new EnumeratedIntegerDistribution(
@@ -93,7 +118,8 @@ final class IdealEstimator {
     int[] correctionsUs = new int[count];
     for (int index = 0; index < count; index++) {
       samplesUs[index] = drawErrorsUs(posteriors[index], SAMPLE_COUNT);
-      correctionsUs[index] = Arrays.stream(samplesUs[index]).sorted().toArray()[SAMPLE_COUNT / 2];
+      int[] errorDrawsUs = drawErrorsUs(correctionPosteriors[index], SAMPLE_COUNT);
+      correctionsUs[index] = Arrays.stream(errorDrawsUs).sorted().toArray()[SAMPLE_COUNT / 2];
     }
     for (int pair = 0; pair < PAIR_COUNT; pair++) {
       int first = senders.sample();
@@ -101,15 +127,21 @@ final class IdealEstimator {
       if (first == second) {
         continue;
       }
-      double stampGapUs = drawGapUs() + correctionsUs[second] - correctionsUs[first];
+      double gapUs = drawGapUs();
+      int correctionUs = correctionsUs[first] - correctionsUs[second];
       int earlierCount = 0;
       for (int index = 0; index < SAMPLE_COUNT; index++) {
-        earlierCount +=
-            isFirstEarlier(stampGapUs, samplesUs[first][index], samplesUs[second][index]) ? 1 : 0;
+        // Each residual counts with both signs, so that the earlier order is the likelier one.
+        double residualUs = samplesUs[first][index] - samplesUs[second][index] - correctionUs;
+        earlierCount += countPositive(gapUs + residualUs) + countPositive(gapUs - residualUs);
       }
+      double errorUs = errorsUs[first] - errorsUs[second];
       calibration.addPair(
-          (double) earlierCount / SAMPLE_COUNT,
-          isFirstEarlier(stampGapUs, errorsUs[first], errorsUs[second]));
+          earlierCount / 2.0 / SAMPLE_COUNT, countPositive(gapUs + errorUs - correctionUs) > 0);
+      double raceGapUs = RACE_SPREAD_US * Math.abs(random.nextDouble() - random.nextDouble());
+      lostRaceCount +=
+          countPositive(raceGapUs + errorUs) - countPositive(raceGapUs + errorUs - correctionUs);
+      raceCount++;
     }
   }
 
@@ -118,7 +150,8 @@ final class IdealEstimator {
   }
 
   /** Averages over the kinds of clock, and over quantiles of the asymmetry's variance. */
-  private static double[][] computePosteriors(double[] baselinesUs, double sampleVariance) {
+  private static double[][] computePosteriors(
+      double[] baselinesUs, double sampleVariance, double accurateOdds) {
     int count = baselinesUs.length;
     var chiSquared = new ChiSquaredDistribution(null, count - 1);
     List<double[][]> densities = new ArrayList<>();
@@ -142,6 +175,10 @@ final class IdealEstimator {
             .mapToDouble(
                 joint -> Arrays.stream(joint).mapToDouble(it -> Math.log(StatUtils.sum(it))).sum())
             .toArray();
+    int accurateIndex = MarketKind.Clocks.ACCURATE.ordinal();
+    for (int index = accurateIndex; index < logWeights.length; index += PRIORS.length) {
+      logWeights[index] += Math.log(accurateOdds);
+    }
     double[][] posteriors = new double[count][ERRORS_US.length];
     for (int hypothesis = 0; hypothesis < logWeights.length; hypothesis++) {
       double weight = Math.exp(logWeights[hypothesis] - StatUtils.max(logWeights));
@@ -167,7 +204,8 @@ final class IdealEstimator {
     return gapUs;
   }
 
-  private boolean isFirstEarlier(double stampGapUs, double firstErrorUs, double secondErrorUs) {
-    return stampGapUs - secondErrorUs + firstErrorUs + PAIR_JITTER_US * random.nextGaussian() > 0;
+  /** Returns 1 if {@code gapUs} is positive after a pair's jitter, and else 0. */
+  private int countPositive(double gapUs) {
+    return gapUs + PAIR_JITTER_US * random.nextGaussian() > 0 ? 1 : 0;
   }
 }
