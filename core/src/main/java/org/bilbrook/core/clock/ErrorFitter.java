@@ -44,15 +44,18 @@ final class ErrorFitter {
       double maxScatterNs) {}
 
   private static final Prior GOOD_CLOCKS =
-      new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 3, 0.02, 12_000, 0);
+      new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 3, 0.05, 12_000, 0);
   private static final Prior TYPICAL_CLOCKS =
-      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 2, 0.5, 50_000, 50_000);
+      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 2, 0.5, 10_000, 50_000);
 
   /** The weight of the presumption that no path has a hidden skew, in firms. */
   private static final double PRIOR_FIRM_COUNT = 3;
 
   /** How far polling delays move the probes of two workers with one market time apart. */
   private static final double WORKER_DEVIATION_NS = 1_500;
+
+  /** Two workers' market times differ if their centres do by more standard errors than this. */
+  private static final double MAX_CENTRE_SCORE = 5;
 
   /** The prior odds that a group shares an asymmetry against the reference group. */
   private static final double MAX_SKEW_ODDS = 4;
@@ -188,9 +191,14 @@ final class ErrorFitter {
      * error, of {@code sharedVariance}, a second time. It moves the offset to each side instead.
      *
      * @param noiseVariance the rest of the skew's variance, which counts as the path's
+     * @param uncorrectedWeight the weight of the squared mean error that the correction leaves
      */
     double computeResidualVariance(
-        double sharedVariance, double noiseVariance, double originNs, double[] skewShares) {
+        double sharedVariance,
+        double noiseVariance,
+        double originNs,
+        double uncorrectedWeight,
+        double[] skewShares) {
       double squareSum = 0;
       double sumNs = 0;
       for (int sign : new int[] {-1, 1}) {
@@ -203,8 +211,9 @@ final class ErrorFitter {
           squareSum += residualNs * residualNs;
         }
       }
-      // An uncorrected error is never near 0, as a normal one often is, so it counts once more.
-      return squareSum / 4 / Numbers.square(MATCHED_SCORE) + Numbers.square(sumNs / 4);
+      double uncorrectedSquare = Numbers.square(sumNs / 4);
+      return (squareSum / 4 - uncorrectedSquare) / Numbers.square(MATCHED_SCORE)
+          + uncorrectedWeight * uncorrectedSquare;
     }
 
     private double getOffsetNs() {
@@ -408,6 +417,9 @@ final class ErrorFitter {
         findMedian(origin, each -> each.model.findQuantileNs(0.5) - each.correctionNs).valueNs;
     Map<Integer, Double> workerPrecisions = sumPrecisions(each -> each.summary.path().workerId());
     Map<Integer, Double> groupPrecisions = sumPrecisions(each -> each.groupIndex);
+    // An uncorrected error is never near 0, as a normal one often is. Few of them do not average
+    // out.
+    double uncorrectedWeight = 1.3 + 3.0 / gateways.size();
     double originVariance = 0;
     double[] variances = new double[errorsNs.length];
     for (int index = 0; index < variances.length; index++) {
@@ -427,10 +439,13 @@ final class ErrorFitter {
                   centreVariance + skewVariance,
                   each.skew.variance - skewVariance,
                   originNs,
+                  uncorrectedWeight,
                   skewShares)
               + each.bias.variance();
       if (each.groupIndex == origin.get(0).groupIndex) {
-        double ownVariance = each.computeResidualVariance(centreVariance, 0, originNs, skewShares);
+        double ownVariance =
+            each.computeResidualVariance(
+                centreVariance, 0, originNs, uncorrectedWeight, skewShares);
         originVariance += (variances[index] - ownVariance) / origin.size();
         variances[index] = ownVariance;
       }
@@ -536,14 +551,12 @@ final class ErrorFitter {
   /** A worker's centre is drawn to the other workers' as far as their market times must agree. */
   private void updateCentres() {
     List<Mean> ownCentres =
+        workers.stream().map(worker -> computeCentre(worker, prior.maxScatterNs)).toList();
+    // A centre that has settled on one clock looks more precise than the clocks' scatter allows.
+    double[] scatterVariances =
         workers.stream()
-            .map(
-                worker ->
-                    computeMean(
-                        worker,
-                        each -> each.getBaselineNs() - each.skew.valueNs,
-                        prior.maxScatterNs))
-            .toList();
+            .mapToDouble(worker -> computeCentre(worker, TYPICAL_CLOCKS.maxScatterNs).variance)
+            .toArray();
     for (int index = 0; index < workers.size(); index++) {
       List<Gateway> worker = workers.get(index);
       Mean own = ownCentres.get(index);
@@ -558,8 +571,14 @@ final class ErrorFitter {
                   + getCommonOffsetNs(other)
                   - own.valueNs
                   - getCommonOffsetNs(worker);
-          double variance = otherCentre.variance + getTimeVariance(worker) + getTimeVariance(other);
-          variance += Math.max(0, distanceNs * distanceNs - 9 * (own.variance + variance));
+          double timeVariance = getTimeVariance(worker) + getTimeVariance(other);
+          double maxSquare =
+              Numbers.square(MAX_CENTRE_SCORE)
+                  * (scatterVariances[index] + scatterVariances[otherIndex] + timeVariance);
+          double variance =
+              otherCentre.variance
+                  + timeVariance
+                  + Math.max(0, distanceNs * distanceNs - maxSquare);
           precisionSum += 1 / variance;
           distanceSum += distanceNs / variance;
         }
@@ -569,12 +588,17 @@ final class ErrorFitter {
     }
   }
 
+  private Mean computeCentre(List<Gateway> worker, double maxScatterNs) {
+    return computeMean(worker, each -> each.getBaselineNs() - each.skew.valueNs, maxScatterNs);
+  }
+
   private static double getCommonOffsetNs(List<Gateway> worker) {
     return worker.get(0).summary.path().commonOffsetNs();
   }
 
   private static double getTimeVariance(List<Gateway> worker) {
-    return Numbers.square(WORKER_DEVIATION_NS + worker.get(0).summary.path().marketBoundNs() / 2);
+    return Numbers.square(
+        WORKER_DEVIATION_NS + worker.get(0).summary.path().marketBoundNs() * 0.75);
   }
 
   private void updateSkews() {

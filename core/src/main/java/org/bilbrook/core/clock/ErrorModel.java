@@ -19,7 +19,7 @@ final class ErrorModel {
   /**
    * A report that allows a larger deviation is a worst case, which says nothing about the error.
    */
-  private static final double MAX_TIGHT_DEVIATION_NS = 60_000;
+  private static final double MAX_TIGHT_DEVIATION_NS = 48_000;
 
   /** The part of a report that covers wander and the jitter's tail, and not a steady error. */
   private static final double REPORT_ALLOWANCE_NS = 7_000;

@@ -26,7 +26,7 @@ final class MarketHypotheses {
     double computeLog(Hypothesis hypothesis);
   }
 
-  /** A population of clocks, and its prior odds against that of the fitted shares. */
+  /** A population of clocks, and its prior odds. */
   private record Market(
       double odds, boolean isAccurate, List<Double> shares, double outlierShare) {}
 
@@ -34,13 +34,20 @@ final class MarketHypotheses {
   private static final List<Market> USUAL_MARKETS =
       List.of(
           new Market(1.5, true, List.of(0.98, 0.015, 0.003, 0.001, 0.0), 0.001),
-          new Market(1.5, true, List.of(0.88, 0.02, 0.01, 0.02, 0.0), 0.07),
-          new Market(0.5, false, List.of(0.3, 0.1, 0.55, 0.04, 0.0), 0.01),
-          new Market(1.5, false, List.of(0.01, 0.02, 0.36, 0.6, 0.0), 0.01));
+          new Market(2, true, List.of(0.88, 0.02, 0.01, 0.02, 0.0), 0.07),
+          new Market(0.2, false, List.of(0.3, 0.1, 0.55, 0.04, 0.0), 0.01),
+          new Market(1.5, false, List.of(0.01, 0.02, 0.56, 0.4, 0.0), 0.01));
 
   /** The information that fitting the centres takes from the baselines. */
   private static final double CENTRE_INFORMATION = 1;
 
+  /** At this evidence, an accurate population has half of its odds. */
+  private static final double HALF_WEIGHT_EVIDENCE = 1.2;
+
+  /** The fitted shares have seen the baselines already, so their likelihood is overstated. */
+  private static final double FITTED_ODDS = 0.3;
+
+  private static final double FLOOR_ODDS = 2;
   private static final int MAX_PATH_SCORE = 2;
 
   private final List<Hypothesis> hypotheses = new ArrayList<>();
@@ -58,17 +65,19 @@ final class MarketHypotheses {
     double evidence = Numbers.square(Math.max(0, information - CENTRE_INFORMATION));
     for (Market market : USUAL_MARKETS) {
       addMarket(
-          market.odds * clockShare * (market.isAccurate ? evidence / (2 + evidence) : 1),
+          market.odds
+              * clockShare
+              * (market.isAccurate ? evidence / (HALF_WEIGHT_EVIDENCE + evidence) : 1),
           market.shares.stream().mapToDouble(share -> share).toArray(),
           market.outlierShare);
     }
     // Among tight reports, the few wide ones may be wide because their clocks are far out.
-    addMarket(0.2 * (1 - clockShare), new double[] {0.02, 0.02, 0.06, 0.1, 0}, 0.8);
+    addMarket(1 - clockShare, new double[] {0.005, 0.005, 0.015, 0.025, 0}, 0.95);
     // The last class needs a tight report.
     double sum =
         StatUtils.sum(fittedShares, 0, fittedShares.length - 1) + ErrorModel.OUTLIER_PROBABILITY;
     addMarket(
-        1,
+        FITTED_ODDS,
         Arrays.stream(fittedShares).map(share -> share / sum).toArray(),
         ErrorModel.OUTLIER_PROBABILITY / sum);
   }
@@ -101,7 +110,7 @@ final class MarketHypotheses {
     for (int floorShare = 0; floorShare <= 1; floorShare++) {
       for (int score = -MAX_PATH_SCORE; score <= MAX_PATH_SCORE; score++) {
         hypotheses.add(new Hypothesis(shares, outlierShare, floorShare, score));
-        priors.add(odds * Math.exp(-score * score / 2.0));
+        priors.add(odds * Math.pow(FLOOR_ODDS, floorShare) * Math.exp(-score * score / 2.0));
       }
     }
   }

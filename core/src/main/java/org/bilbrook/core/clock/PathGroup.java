@@ -15,7 +15,7 @@ record PathGroup(List<ClockSummary> members, double variance) {
   private static final int MIN_SIZE = 3;
   private static final Comparator<ClockSummary> BY_DELAY =
       Comparator.comparingDouble(summary -> summary.path().halfRoundTripNs());
-  private static final double DISTANCE_VARIANCE_RATIO = 1.5;
+  private static final double DISTANCE_VARIANCE_RATIO = 0.6;
   private static final double MIN_VARIANCE = Numbers.square(1_000);
 
   /** Fewer members do not show a floor. */
@@ -74,9 +74,7 @@ record PathGroup(List<ClockSummary> members, double variance) {
     return Math.sqrt(2.0 / Math.max(MIN_FLOOR_SIZE, members.size() - 1));
   }
 
-  /**
-   * Returns the variance of an asymmetry that is as large as a member's distance from its peers.
-   */
+  /** Returns the variance of the asymmetry that a member's distance from its peers suggests. */
   double computeDistanceVariance(ClockSummary summary) {
     return DISTANCE_VARIANCE_RATIO
         * Numbers.square(summary.path().halfRoundTripNs() - getMedianDelayNs());
