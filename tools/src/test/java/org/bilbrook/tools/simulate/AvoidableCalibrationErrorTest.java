@@ -16,7 +16,7 @@ class AvoidableCalibrationErrorTest {
   private static final long FIRST_SEED = 9000;
 
   /** With odds of 1, the reference orders a small market's accurate clocks 6 points too badly. */
-  private static final double SMALL_MARKET_ACCURATE_ODDS = 30;
+  private static final double SMALL_MARKET_ACCURATE_ODDS = 3;
 
   @Test
   void largeMarketOnSlightlyUnevenPathsIsNearlyIdeal() {
