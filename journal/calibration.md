@@ -80,3 +80,30 @@ The criterion was fixed before its seeds were run. For it, `IdealEstimator` now 
 
 The last row took three draws of 40 kinds. The first two each had one miss, after which the last step was added in two parts. The third had none, but the first draw's kind was run beside it, and still misses.
 On that draw, the mean pooled error stayed at 0.106, the mean overconfidence fell from 0.019 to 0.012, and race accuracy was unchanged. Nine kinds became more cautious by 0.03 to 0.06.
+
+## Separating the limit from the rest
+
+An independent model tester fixed a new criterion, and ran it on seeds of its own. It limits overconfidence to 0.08 in 41 kinds (0.15 with loose reports on very uneven paths),
+the error in both directions to 0.08 where probes reveal the clocks, and the excess over `IdealEstimator` to 0.04 in eight cells of 4 to 100 gateways.
+
+**The reference was unfair to small markets.** It corrects by its posterior's median, which orders accurate clocks 6.5 points worse than raw stamps with ten gateways. That makes
+its wide probabilities true by making the order worse, and the service may lose only one point. Its corrections now presume accurate clocks, with odds at which it still loses
+over a point, and its probabilities are symmetric, so that the order follows them.
+
+The first draw missed four times. Each change was then measured offline, on tuning markets:
+
+| Change | Effect by itself |
+|---|---|
+| **Two workers' centres differ only by five standard errors of the clocks' scatter.** A centre that had settled on one clock looked exact, so the centres split by 30 to 70 µs on perfectly even paths | With 30 wide clocks and no reports, the residual fell from 11 to 7 µs at three standard errors, and further at five |
+| Reports of 90 to 110 µs no longer count as tight. A loose report had made a distribution wider than no report | Mean pooled error of the criterion's tuning cells from 0.101 to 0.092 |
+| An uncorrected error counts 1.3 + 3 / n times for n gateways, instead of 2.4 times | Measured only with the next row |
+| Odds and variances from a coordinate search over 167 kinds, with a penalty on overconfidence above 0.06 | With the previous row, that mean fell to about 0.08 |
+| An outlier's deviation approaches its report where most wide reports have wide errors | Overconfidence from 0.080 to 0.070 with 600 gateways at a span of 1,000 µs |
+
+Together they raised the gain over raw stamps from 0.84 to 0.91 with ten wide clocks on even paths, and from 0.92 to 0.97 with 30. The odds are fitted to the simulator's four kinds of clock.
+
+Wrong guesses:
+
+- Giving accurate populations half of their odds without evidence helped the three markets on which it was tried. Over 229 kinds it raised those with an overconfidence above 0.08 from 4 to 12.
+- The 0.145 of 600 gateways looked like sampling noise offline. Over 16 markets it was still 0.12. A clock whose error is always near its report has a known magnitude and an unknown sign.
+- Scaling every variance by 0.85 lowered the mean error, and made tight reports overconfident.

@@ -206,6 +206,15 @@ class ScenarioSimulationTest {
   }
 
   @Test
+  void wideClocksOnEvenPathsDoNotSeparateWorkersCentres() {
+    var kind = new MarketKind(30, MarketKind.Clocks.WIDE, MarketKind.Bounds.NONE, 0, 0, false, 0);
+
+    SweepResult result = SweepResult.simulateKind(kind, 4000, 12);
+
+    assertTrue(result.computeGain() >= 0.95, result.toString());
+  }
+
+  @Test
   void hiddenBiasOfZoneCausesBoundedOverconfidence() {
     ClockCase zoneBias = ClockCase.findCases("zone-bias-no-report").getFirst();
 
