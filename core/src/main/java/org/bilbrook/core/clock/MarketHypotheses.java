@@ -44,6 +44,9 @@ final class MarketHypotheses {
   /** At this evidence, an accurate population has half of its odds. */
   private static final double HALF_WEIGHT_EVIDENCE = 1.2;
 
+  /** The share of those odds that it keeps without evidence. */
+  private static final double MIN_ACCURATE_WEIGHT = 0.1;
+
   /** The fitted shares have seen the baselines already, so their likelihood is overstated. */
   private static final double FITTED_ODDS = 0.3;
 
@@ -59,15 +62,15 @@ final class MarketHypotheses {
    * @param clockShare the share of all clocks that have no tight report. If it is small, {@code
    *     fittedShares}, which the other clocks inform, count most
    * @param information the baselines' Fisher information on the clocks' log variance. Without any,
-   *     a presumption of accurate clocks would only add overconfidence
+   *     a presumption of accurate clocks mostly adds overconfidence
    */
   MarketHypotheses(double[] fittedShares, double clockShare, double information) {
     double evidence = Numbers.square(Math.max(0, information - CENTRE_INFORMATION));
+    double accurateWeight =
+        Math.max(MIN_ACCURATE_WEIGHT, evidence / (HALF_WEIGHT_EVIDENCE + evidence));
     for (Market market : USUAL_MARKETS) {
       addMarket(
-          market.odds
-              * clockShare
-              * (market.isAccurate ? evidence / (HALF_WEIGHT_EVIDENCE + evidence) : 1),
+          market.odds * clockShare * (market.isAccurate ? accurateWeight : 1),
           market.shares.stream().mapToDouble(share -> share).toArray(),
           market.outlierShare);
     }

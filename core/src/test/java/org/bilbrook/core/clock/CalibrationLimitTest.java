@@ -50,16 +50,18 @@ class CalibrationLimitTest {
         computeFrequency(rightClocks, GAP_US), computeProbability(rightClocks, GAP_US), 0.35);
   }
 
-  @Test
-  void fewSlightlyUnevenPathsHideHowAccurateClocksAre() {
-    double[] uplinksUs = random.doubles(10, 100, 200).toArray();
-    double[] downlinksUs = random.doubles(10, 100, 200).toArray();
-    double[] offsetsUs = random.doubles(10, -30, 30).toArray();
+  @ParameterizedTest
+  @CsvSource({"10, 100, 30, 20", "4, 30, 15, 6"})
+  void fewSlightlyUnevenPathsHideHowAccurateClocksAre(
+      int gatewayCount, double spanUs, double maxOffsetUs, double gapUs) {
+    double[] uplinksUs = random.doubles(gatewayCount, 100, 100 + spanUs).toArray();
+    double[] downlinksUs = random.doubles(gatewayCount, 100, 100 + spanUs).toArray();
+    double[] offsetsUs = random.doubles(gatewayCount, -maxOffsetUs, maxOffsetUs).toArray();
 
     assertIndistinguishable(
         runMarket(uplinksUs, downlinksUs, offsetsUs, NO_REPORT, false),
         runMarket(uplinksUs, downlinksUs, offsetsUs, NO_REPORT, true),
-        GAP_US);
+        gapUs);
   }
 
   /** The first {@code wrongCount} clocks have errors near their reports, and only those count. */

@@ -38,6 +38,11 @@ class AvoidableCalibrationErrorTest {
     assertNearlyIdeal(10, 100, 32, SMALL_MARKET_ACCURATE_ODDS);
   }
 
+  @Test
+  void marketOfFourGatewaysOnUnevenPathsIsNearlyIdeal() {
+    assertNearlyIdeal(4, 100, 64, 30);
+  }
+
   /** So those odds constrain the reference less than the limit on accuracy does the service. */
   @Test
   void referenceStillHarmsAccurateClocksOfTenGateways() {
