@@ -26,7 +26,7 @@ final class MarketHypotheses {
     double computeLog(Hypothesis hypothesis);
   }
 
-  /** A population of clocks, and its prior odds. */
+  /** A population of clocks, and its prior odds against that of the fitted shares. */
   private record Market(
       double odds, boolean isAccurate, List<Double> shares, double outlierShare) {}
 
@@ -35,7 +35,7 @@ final class MarketHypotheses {
       List.of(
           new Market(1.5, true, List.of(0.98, 0.015, 0.003, 0.001, 0.0), 0.001),
           new Market(2, true, List.of(0.88, 0.02, 0.01, 0.02, 0.0), 0.07),
-          new Market(0.2, false, List.of(0.3, 0.1, 0.55, 0.04, 0.0), 0.01),
+          new Market(1, false, List.of(0.3, 0.1, 0.55, 0.04, 0.0), 0.01),
           new Market(1.5, false, List.of(0.01, 0.02, 0.56, 0.4, 0.0), 0.01));
 
   /** The information that fitting the centres takes from the baselines. */
@@ -46,9 +46,6 @@ final class MarketHypotheses {
 
   /** The share of those odds that it keeps without evidence. */
   private static final double MIN_ACCURATE_WEIGHT = 0.1;
-
-  /** The fitted shares have seen the baselines already, so their likelihood is overstated. */
-  private static final double FITTED_ODDS = 0.3;
 
   private static final double FLOOR_ODDS = 2;
   private static final int MAX_PATH_SCORE = 2;
@@ -80,7 +77,7 @@ final class MarketHypotheses {
     double sum =
         StatUtils.sum(fittedShares, 0, fittedShares.length - 1) + ErrorModel.OUTLIER_PROBABILITY;
     addMarket(
-        FITTED_ODDS,
+        1,
         Arrays.stream(fittedShares).map(share -> share / sum).toArray(),
         ErrorModel.OUTLIER_PROBABILITY / sum);
   }
