@@ -46,7 +46,7 @@ final class ErrorFitter {
   private static final Prior GOOD_CLOCKS =
       new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 3, 0.05, 12_000, 0);
   private static final Prior TYPICAL_CLOCKS =
-      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 2, 0.5, 10_000, 50_000);
+      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 2, 0.67, 10_000, 50_000);
 
   /** The weight of the presumption that no path has a hidden skew, in firms. */
   private static final double PRIOR_FIRM_COUNT = 3;
@@ -384,7 +384,8 @@ final class ErrorFitter {
     }
     double information = loose.stream().mapToDouble(Gateway::computeInformation).sum();
     MarketHypotheses.Hypothesis mean =
-        new MarketHypotheses(fittedShares, (double) loose.size() / gateways.size(), information)
+        new MarketHypotheses(
+                fittedShares, loose.size(), (double) loose.size() / gateways.size(), information)
             .computeMean(
                 it ->
                     loose.stream().mapToDouble(each -> each.applyHypothesis(it, skewShares)).sum());

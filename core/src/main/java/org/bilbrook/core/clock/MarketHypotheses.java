@@ -33,21 +33,20 @@ final class MarketHypotheses {
   /** Accurate clocks; accurate ones and a few far out; a mix; and clocks of 20 to 50 us. */
   private static final List<Market> USUAL_MARKETS =
       List.of(
-          new Market(1.5, true, List.of(0.98, 0.015, 0.003, 0.001, 0.0), 0.001),
-          new Market(2, true, List.of(0.88, 0.02, 0.01, 0.02, 0.0), 0.07),
+          new Market(2, true, List.of(0.98, 0.015, 0.003, 0.001, 0.0), 0.001),
+          new Market(15, true, List.of(0.88, 0.02, 0.01, 0.02, 0.0), 0.07),
           new Market(1, false, List.of(0.3, 0.1, 0.55, 0.04, 0.0), 0.01),
-          new Market(1.5, false, List.of(0.01, 0.02, 0.56, 0.4, 0.0), 0.01));
+          new Market(5, false, List.of(0.01, 0.02, 0.56, 0.4, 0.0), 0.01));
 
   /** The information that fitting the centres takes from the baselines. */
   private static final double CENTRE_INFORMATION = 1;
 
   /** At this evidence, an accurate population has half of its odds. */
-  private static final double HALF_WEIGHT_EVIDENCE = 1.2;
+  private static final double HALF_WEIGHT_EVIDENCE = 0.35;
 
-  /** The share of those odds that it keeps without evidence. */
-  private static final double MIN_ACCURATE_WEIGHT = 0.1;
+  /** Divided by the count of clocks, the share of those odds that it keeps without evidence. */
+  private static final double MIN_ACCURATE_WEIGHT = 0.5;
 
-  private static final double FLOOR_ODDS = 2;
   private static final int MAX_PATH_SCORE = 2;
 
   private final List<Hypothesis> hypotheses = new ArrayList<>();
@@ -56,15 +55,16 @@ final class MarketHypotheses {
   /**
    * Creates the prior.
    *
+   * @param clockCount the count of clocks that have no tight report
    * @param clockShare the share of all clocks that have no tight report. If it is small, {@code
    *     fittedShares}, which the other clocks inform, count most
    * @param information the baselines' Fisher information on the clocks' log variance. Without any,
    *     a presumption of accurate clocks mostly adds overconfidence
    */
-  MarketHypotheses(double[] fittedShares, double clockShare, double information) {
+  MarketHypotheses(double[] fittedShares, int clockCount, double clockShare, double information) {
     double evidence = Numbers.square(Math.max(0, information - CENTRE_INFORMATION));
     double accurateWeight =
-        Math.max(MIN_ACCURATE_WEIGHT, evidence / (HALF_WEIGHT_EVIDENCE + evidence));
+        Math.max(MIN_ACCURATE_WEIGHT / clockCount, evidence / (HALF_WEIGHT_EVIDENCE + evidence));
     for (Market market : USUAL_MARKETS) {
       addMarket(
           market.odds * clockShare * (market.isAccurate ? accurateWeight : 1),
@@ -72,7 +72,7 @@ final class MarketHypotheses {
           market.outlierShare);
     }
     // Among tight reports, the few wide ones may be wide because their clocks are far out.
-    addMarket(1 - clockShare, new double[] {0.005, 0.005, 0.015, 0.025, 0}, 0.95);
+    addMarket(2.5 * (1 - clockShare), new double[] {0.005, 0.005, 0.015, 0.025, 0}, 0.95);
     // The last class needs a tight report.
     double sum =
         StatUtils.sum(fittedShares, 0, fittedShares.length - 1) + ErrorModel.OUTLIER_PROBABILITY;
@@ -110,7 +110,7 @@ final class MarketHypotheses {
     for (int floorShare = 0; floorShare <= 1; floorShare++) {
       for (int score = -MAX_PATH_SCORE; score <= MAX_PATH_SCORE; score++) {
         hypotheses.add(new Hypothesis(shares, outlierShare, floorShare, score));
-        priors.add(odds * Math.pow(FLOOR_ODDS, floorShare) * Math.exp(-score * score / 2.0));
+        priors.add(odds * Math.exp(-score * score / 2.0));
       }
     }
   }

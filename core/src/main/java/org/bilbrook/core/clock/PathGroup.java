@@ -15,7 +15,7 @@ record PathGroup(List<ClockSummary> members, double variance) {
   private static final int MIN_SIZE = 3;
   private static final Comparator<ClockSummary> BY_DELAY =
       Comparator.comparingDouble(summary -> summary.path().halfRoundTripNs());
-  private static final double DISTANCE_VARIANCE_RATIO = 0.6;
+  private static final double DISTANCE_VARIANCE_RATIO = 0.5;
   private static final double MIN_VARIANCE = Numbers.square(1_000);
 
   /** Fewer members do not show a floor. */
