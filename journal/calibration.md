@@ -12,7 +12,7 @@ The summaries and true errors of about 1,300 simulated markets (`sweep --kinds 6
 |---|---|---|
 | Few gateways | Errors drawn from the published distributions themselves (seed 7) | Median 0.063, and 0.09 to 0.16 with four gateways. 20 of 60 kinds exceed 0.08, so no estimator meets the targets market by market. `sweep` now also pools a kind's markets |
 | Equal probes | `IdealEstimator`, which knows the paths' distribution and the simulator's four kinds of clock | Pooled, at a span of 1,000 µs: 0.23 too cautious for accurate clocks, and 0.10 to 0.12 too confident for wide ones. At 100 µs: at most 0.10 |
-| The model | The rest | See [the open bug](bugs/probabilities-on-uneven-paths.md) |
+| The model | The rest | See [the bug](bugs/probabilities-on-uneven-paths.md) |
 
 ## Options
 
@@ -107,3 +107,22 @@ Wrong guesses:
 - Giving accurate populations half of their odds without evidence helped the three markets on which it was tried. Over 229 kinds it raised those with an overconfidence above 0.08 from 4 to 12.
 - The 0.145 of 600 gateways looked like sampling noise offline. Over 16 markets it was still 0.12. A clock whose error is always near its report has a known magnitude and an unknown sign.
 - Scaling every variance by 0.85 lowered the mean error, and made tight reports overconfident.
+
+### The draws
+
+Each changed commit got new seeds, with the same thresholds, so a late pass is weaker evidence than a first one.
+
+| Draw | Result | Next change |
+|---|---|---|
+| 1 | Four misses | The table above. The tester accepted two of them as a limit, with twin markets |
+| 2 | Excess 0.046 with four gateways | Accurate populations keep some odds without evidence |
+| 3 | Passed, but `uneven-200-no-report` in the existing tests was 0.13 too confident | The search had cut the odds of mixed clocks; they were raised |
+| 4 | Excess 0.059 with 30 gateways at 200 µs | All odds were searched together, with the existing tests' markets as constraints |
+| 5 | Every calibration clause holds (excess -0.014 to 0.027). **The accuracy clause is missed** in one of 41 kinds | |
+
+The reference is one feasible estimator and no lower bound. It was weakened three times: it lost the paths' span, its probabilities became symmetric, and its corrections obey
+the limit on accuracy. Under a hidden skew of 500 µs, one kind became worse: 0.35 too cautious in draw 3, from 0.27.
+
+The kind that draw 5 missed has four gateways, accurate clocks, no reports and a hidden skew of 500 µs. It is 1.5 points below raw stamps, from 0.65 before, and its twin gains nothing.
+The tester let the bug close because that kind is within an accepted limit, in which other kinds lost 1.6 to 3.9 points before too. That was a judgement after the result, and no pass.
+So "never a point below raw stamps" does not hold under hidden skews. A further change of the priors needs a new draw.
