@@ -8,11 +8,12 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from bilbrook.batch_sections import decode_fixed_records, decode_sections
 from bilbrook.wire import ServiceError, unpack_checked
 
-_HEADER_LENGTHS = {1: 56, 2: 72}
+_HEADER_LENGTHS = {1: 56, 2: 72, 3: 72}
+_MAX_RECORD_COUNT = 32 * 1024
 _HEADER = struct.Struct("<iiiiqqqqq")
-_RECORD = struct.Struct("<HHii")
 _HISTORY_FIELDS = struct.Struct("<qQ")
 _HASH_MULTIPLIER = 0x9E3779B97F4A7C15
 _NONCE = bytes(12)
@@ -66,19 +67,29 @@ def decode_batch(encoded: bytes) -> Batch:
         _HEADER.format, encoded
     )
     if version not in _HEADER_LENGTHS:
-        raise ServiceError(f"a batch has format version {version}, expected 1 or 2")
+        raise ServiceError(f"a batch has format version {version}, expected 1 to 3")
     batch_number, first_sequence, model_version, base_time_ns, _tie_seed = fields
-    records_offset = _HEADER_LENGTHS[version] + model_length
-    offset = records_offset + (order_count + result_count) * _RECORD.size
-    if min(order_count, result_count, model_length) < 0 or offset > len(encoded):
-        raise ServiceError(
-            f"a batch of {len(encoded)} bytes cannot hold order_count {order_count},"
-            f" result_count {result_count} and model_length {model_length}"
-        )
-    records = []
-    for index, (gateway_id, length, time_offset_ns, bound_ns) in enumerate(
-        _RECORD.iter_unpack(encoded[records_offset:offset])
+    record_count = order_count + result_count
+    # From version 3 on, two other fields replace the model's length.
+    header_length, section_count = (
+        struct.unpack_from("<HH", encoded, 12) if version >= 3 else (_HEADER_LENGTHS[version], 0)
+    )
+    if (
+        min(order_count, result_count) < 0
+        or record_count > _MAX_RECORD_COUNT
+        or header_length < _HEADER_LENGTHS[version]
     ):
+        raise ServiceError(
+            f"a batch has an invalid header_length {header_length}, order_count {order_count}"
+            f" or result_count {result_count}"
+        )
+    model, rows, offset = (
+        decode_sections(encoded, header_length, section_count, order_count, record_count)
+        if version >= 3
+        else decode_fixed_records(encoded, header_length, model_length, record_count)
+    )
+    records = []
+    for index, (gateway_id, length, time_offset_ns, bound_ns) in enumerate(rows):
         records.append(
             Record(
                 first_sequence + index,
@@ -92,7 +103,6 @@ def decode_batch(encoded: bytes) -> Batch:
         offset += length
     if offset > len(encoded):
         raise ServiceError(f"a batch has {len(encoded)} bytes, but its payloads end at {offset}")
-    model = encoded[_HEADER_LENGTHS[version] : records_offset]
     epoch, previous_hash = (
         (0, 0) if version == 1 else _HISTORY_FIELDS.unpack_from(encoded, _HEADER.size)
     )

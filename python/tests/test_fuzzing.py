@@ -76,6 +76,10 @@ def test_decodes_mutated_batch() -> None:
     fuzz_parser(read_batch_vector(), decode_batch, ServiceError)
 
 
+def test_decodes_mutated_packed_batch() -> None:
+    fuzz_parser(read_vector("feed", "PackedBatch"), decode_batch, ServiceError)
+
+
 def test_rejects_batch_with_truncated_payload() -> None:
     with pytest.raises(ServiceError, match="payloads end at"):
         decode_batch(read_batch_vector()[:-1])

@@ -81,6 +81,18 @@ def test_decrypts_and_decodes_batch() -> None:
     )
 
 
+def test_decodes_packed_batch() -> None:
+    batch = decode_batch(read_vector("feed", "PackedBatch"))
+
+    assert (batch.batch_number, batch.epoch, batch.previous_hash) == (5, 6, 11)
+    assert batch.records == (
+        Record(100, 7, False, 1005, 40_000, b"hi"),
+        Record(101, 8, False, 998, 25_000, b"a"),
+        Record(102, 7, False, 1030, 40_000, b"xyz"),
+        Record(103, 9, True, 1000, 0, b"ok"),
+    )
+
+
 def test_rejects_other_batch_with_valid_tag() -> None:
     key = read_key_vector()
     other_batch = read_vector("feed", "Batch").replace(b"hi", b"no")

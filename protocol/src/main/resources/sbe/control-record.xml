@@ -40,7 +40,7 @@
   <sbe:message name="FeedHaltRecord" id="45" sinceVersion="3" description="Whether trading is halted because no edge relay reports">
     <field name="isHalted" id="1" type="uint8"/>
   </sbe:message>
-  <sbe:message name="StampExtensionRecord" id="46" sinceVersion="3" description="Present if an order's stamp minus corrected time reaches the limits of an int32. For each order of the batch, an int32 whose product with 2^32 is added to the entry's signed stamp offset">
+  <sbe:message name="StampExtensionRecord" id="46" sinceVersion="3" description="Only in log entries of format 3. Present if an order's stamp minus corrected time reaches the limits of an int32. For each order of the batch, an int32 whose product with 2^32 is added to the entry's signed stamp offset">
     <data name="extensions" id="1" type="bytes"/>
   </sbe:message>
   <sbe:message name="ConfirmationRecord" id="47" sinceVersion="3" description="A gateway's confirmation of its outcomes, for which no later outcome block is due">

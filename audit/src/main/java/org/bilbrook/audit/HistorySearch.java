@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.replica.LogDirectory;
@@ -195,10 +196,9 @@ public final class HistorySearch implements AutoCloseable {
   /** Reports the refusals, and notes the gateway sequence number of each record of the batch. */
   private void visitOutcomeBlocks(Query query, Consumer<LoggedOutcome> consumer) {
     long utcNs = entry.getProposalTimeNs() + entry.getUtcOffsetNs();
-    for (int offset = entry.getOutcomesOffset();
-        offset < entry.getControlOffset();
-        offset += block.getLength()) {
-      block.wrap(entry.getBuffer(), offset).checkLength(entry.getControlOffset());
+    DirectBuffer blocks = entry.getOutcomes();
+    for (int offset = 0; offset < blocks.capacity(); offset += block.getLength()) {
+      block.wrap(blocks, offset).checkLength(blocks.capacity());
       Firm firm = registries.findOwner(block.getGatewayId());
       int count = query.containsFirm(firm) ? block.getCount() : 0;
       for (int index = 0; index < count; index++) {

@@ -160,6 +160,7 @@ class HistorySearchTest {
     var entry = new UnsafeBuffer(new byte[stampsOffset + Integer.BYTES * batch.getOrderCount()]);
     EntryView.writeHeader(entry, 1, 1, START_NS + SECOND_NS, batch.getLength(), 0, 0);
     entry.putBytes(EntryView.HEADER_LENGTH, batch.getBuffer(), 0, batch.getLength());
+    entry.putInt(0, TestHistory.FIXED_STAMPS_VERSION);
     entry.putInt(stampsOffset, Integer.MIN_VALUE);
     commitEntry(entry);
 

@@ -69,6 +69,7 @@ class LogCursorTest {
       var entry = new UnsafeBuffer(new byte[stampsOffset + Integer.BYTES * batch.getOrderCount()]);
       EntryView.writeHeader(entry, number, batch.getFirstSequence(), 0, batch.getLength(), 0, 0);
       entry.putBytes(EntryView.HEADER_LENGTH, batch.getBuffer(), 0, batch.getLength());
+      entry.putInt(0, TestHistory.FIXED_STAMPS_VERSION);
       entry.putInt(stampsOffset + 3 * Integer.BYTES, STAMP_OFFSET_NS);
       entry.putInt(stampsOffset + 4 * Integer.BYTES, Integer.MIN_VALUE);
       entries.put(1000L * number + 100, entry);

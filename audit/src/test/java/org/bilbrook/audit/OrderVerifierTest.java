@@ -50,8 +50,8 @@ class OrderVerifierTest {
 
   @Test
   void namesTheFirstOfTwoExchangedPairs() throws IOException {
-    exchangeRecords(7, 20, 30);
-    exchangeRecords(33, 2, 9);
+    history.exchangeRecords(7, 20, 30);
+    history.exchangeRecords(33, 2, 9);
     history.writeRecording(file);
 
     Difference difference = verifyFile().difference().orElseThrow();
@@ -95,7 +95,9 @@ class OrderVerifierTest {
 
   @Test
   void findsAnUnderstatedThreshold() throws IOException {
-    history.editBatch(11, buffer -> buffer.putInt(BatchView.HEADER_LENGTH + 4, 500_000));
+    // The model follows a directory of five sections.
+    int modelOffset = BatchView.HEADER_LENGTH + 5 * 6;
+    history.editBatch(11, buffer -> buffer.putInt(modelOffset + 4, 500_000));
     history.writeRecording(file);
 
     Difference difference = verifyFile().difference().orElseThrow();
@@ -135,17 +137,5 @@ class OrderVerifierTest {
 
   private Result verifyFile() throws IOException {
     return OrderVerifier.verifyHistory(file, 4, 1);
-  }
-
-  private void exchangeRecords(int batchNumber, int indexA, int indexB) {
-    history.editBatch(
-        batchNumber,
-        buffer -> {
-          byte[] original = buffer.byteArray().clone();
-          int offsetA = BatchView.HEADER_LENGTH + indexA * BatchView.RECORD_LENGTH;
-          int offsetB = BatchView.HEADER_LENGTH + indexB * BatchView.RECORD_LENGTH;
-          buffer.putBytes(offsetA, original, offsetB, BatchView.RECORD_LENGTH);
-          buffer.putBytes(offsetB, original, offsetA, BatchView.RECORD_LENGTH);
-        });
   }
 }

@@ -26,6 +26,9 @@ final class TestHistory {
   static final int RECORDS_PER_BATCH = ORDERS_PER_BATCH + 1;
   static final int BATCHES_PER_MODEL = 10;
 
+  /** The last format of a log entry with an i32 stamp offset for each order. */
+  static final int FIXED_STAMPS_VERSION = 3;
+
   private static final int GATEWAY_COUNT = 12;
   private static final int BATCH_SPAN_NS = 20_000;
   private static final int DECLARED_BOUND_NS = 100_000;
@@ -58,6 +61,37 @@ final class TestHistory {
 
   void editBatch(int batchNumber, Consumer<UnsafeBuffer> edit) {
     edit.accept(new UnsafeBuffer(batches.get(batchNumber - 1)));
+  }
+
+  /** Encodes a batch again, with two of its records exchanged. All payloads are equal. */
+  void exchangeRecords(int batchNumber, int indexA, int indexB) {
+    BatchView batch = getBatch(batchNumber);
+    var buffer = new UnsafeBuffer(new byte[8192]);
+    var writer =
+        new BatchWriter()
+            .startBatch(
+                buffer,
+                0,
+                batchNumber,
+                batch.getFirstSequence(),
+                batch.getModelVersion(),
+                batch.copyModelBytes(),
+                batch.getBaseTimeNs(),
+                batch.getTieSeed(),
+                ORDERS_PER_BATCH,
+                1);
+    BatchWriter.writeHistoryFields(buffer, 0, batch.getEpoch(), batch.getPreviousHash());
+    for (int index = 0; index < RECORDS_PER_BATCH; index++) {
+      int sourceIndex = index == indexA ? indexB : index == indexB ? indexA : index;
+      writer.addRecord(
+          batch.getGatewayId(sourceIndex),
+          batch.getCorrectedTimeNs(sourceIndex),
+          batch.getDeclaredBoundNs(sourceIndex),
+          batch.getBuffer(),
+          batch.getFirstPayloadOffset(),
+          batch.getPayloadLength(sourceIndex));
+    }
+    batches.set(batchNumber - 1, Arrays.copyOf(buffer.byteArray(), writer.getLength()));
   }
 
   Path writeRecording(Path file, IntStream batchNumbers) throws IOException {

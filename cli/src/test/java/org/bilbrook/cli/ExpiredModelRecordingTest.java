@@ -82,7 +82,7 @@ class ExpiredModelRecordingTest {
     var writer = new LogWriter(new FileDisk(logDirectory), tail, Metadata.CREATED, () -> {});
     tail.setWritableTerm(1);
     tail.appendMarker(false);
-    int entryLength = EntryView.HEADER_LENGTH + batch.getLength() + Integer.BYTES;
+    int entryLength = EntryView.HEADER_LENGTH + batch.getLength() + 1;
     assertTrue(tail.appendEntry(1, entry, 0, entryLength));
     while (writer.hasPendingWrites()) {
       writer.doWork();

@@ -68,7 +68,13 @@ class FeedPrinterTest {
       payloads.add("\"".repeat(Limits.MAX_PAYLOAD_LENGTH).getBytes(UTF_8));
     }
 
-    List<String> lines = printBatch(FeedPrinter.Format.JSONL, payloads).lines().toList();
+    List<String> lines = new ArrayList<>();
+    for (int index = 0; index < payloads.size(); index += Limits.MAX_BATCH_RECORD_COUNT) {
+      int endIndex = Math.min(index + Limits.MAX_BATCH_RECORD_COUNT, payloads.size());
+      printBatch(FeedPrinter.Format.JSONL, payloads.subList(index, endIndex))
+          .lines()
+          .forEach(lines::add);
+    }
 
     assertEquals(payloads.size(), lines.size());
     var mapper = new ObjectMapper();

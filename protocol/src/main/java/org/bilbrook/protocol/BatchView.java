@@ -16,7 +16,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  *  0 i32 format version
  *  4 i32 orderCount
  *  8 i32 resultCount
- * 12 i32 modelLength: 0 unless the batch carries a new model
+ * 12 u16 headerLength
+ * 14 u16 sectionCount
  * 16 i64 batchNumber, consecutive from 1
  * 24 i64 firstSequence, consecutive from 1
  * 32 i64 modelVersion: the number of the batch that carries the model in force
@@ -24,21 +25,25 @@ import org.agrona.concurrent.UnsafeBuffer;
  * 48 i64 tieSeed
  * 56 i64 epoch of the history in which the batch was sequenced
  * 64 i64 previousHash: {@link #computeHash} of the previous batch; 0 in the first
- * 72 model, records, payloads
- * record: u16 gatewayId, u16 payloadLength, i32 corrected time minus baseTimeNs, i32 declaredBoundNs
+ * headerLength: the section directory, the sections with the model and the columns, the payloads
  * </pre>
  *
- * <p>Stored batches of format version 1 end their header before the epoch.
+ * <p>Short batches, and those of format version 1 or 2 in older logs, have an i32 modelLength at
+ * offset 12 and records of fixed length, and version 1 ends its header before the epoch.
  */
 public final class BatchView {
   public static final int HEADER_LENGTH = 72;
+
+  /** A record's length without its payload in formats 1 and 2. Under load, format 3 needs less. */
   public static final int RECORD_LENGTH = 12;
 
   static final int SESSION_END_BOUND = -1;
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int ORDER_COUNT_OFFSET = 4;
   static final int RESULT_COUNT_OFFSET = 8;
+  static final int HEADER_LENGTH_OFFSET = 12;
   static final int MODEL_LENGTH_OFFSET = 12;
+  static final int SECTION_COUNT_OFFSET = 14;
   static final int BATCH_NUMBER_OFFSET = 16;
   static final int FIRST_SEQUENCE_OFFSET = 24;
   static final int MODEL_VERSION_OFFSET = 32;
@@ -46,47 +51,65 @@ public final class BatchView {
   static final int TIE_SEED_OFFSET = 48;
   static final int EPOCH_OFFSET = 56;
   static final int PREVIOUS_HASH_OFFSET = 64;
-  static final int RECORD_PAYLOAD_LENGTH_OFFSET = 2;
-  static final int RECORD_TIME_OFFSET = 4;
-  static final int RECORD_BOUND_OFFSET = 8;
 
   /** Odd, so that two different previous hashes never give the same hash. */
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final CRC32 checksum = new CRC32();
+  private final BatchSections sections = new BatchSections();
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
   private int length;
   private int headerLength;
   private int orderCount;
   private int recordCount;
-  private int recordsOffset;
+  private int payloadsOffset;
   private long baseTimeNs;
 
-  /** Points this view at a batch, after checking its version and its header's lengths. */
+  /** Points this view at a batch, after checking its version and its sections' lengths. */
   public BatchView wrap(DirectBuffer buffer, int offset, int length) {
     if (length < EPOCH_OFFSET) {
       throw new FormatException("batch length " + length + " is shorter than its header");
     }
     int version = buffer.getInt(offset, LITTLE_ENDIAN);
     FormatException.checkVersion("batch", version, 1, FORMAT_VERSION);
-    int bodyOffset = version == 1 ? EPOCH_OFFSET : HEADER_LENGTH;
+    int minBodyOffset = version == 1 ? EPOCH_OFFSET : HEADER_LENGTH;
+    int bodyOffset =
+        version < 3
+            ? minBodyOffset
+            : buffer.getShort(offset + HEADER_LENGTH_OFFSET, LITTLE_ENDIAN) & 0xffff;
     int orders = buffer.getInt(offset + ORDER_COUNT_OFFSET, LITTLE_ENDIAN);
     int results = buffer.getInt(offset + RESULT_COUNT_OFFSET, LITTLE_ENDIAN);
-    int modelLength = buffer.getInt(offset + MODEL_LENGTH_OFFSET, LITTLE_ENDIAN);
-    if ((orders | results | modelLength) < 0
-        || ((long) orders + results) * RECORD_LENGTH + modelLength > length - bodyOffset) {
+    if ((orders | results) < 0
+        || orders > Limits.MAX_BATCH_RECORD_COUNT - results
+        || bodyOffset < minBodyOffset
+        || bodyOffset > length) {
       throw new FormatException(
-          "batch length %d cannot hold orderCount %d, resultCount %d and modelLength %d"
-              .formatted(length, orders, results, modelLength));
+          "batch of length %d has an invalid headerLength %d, orderCount %d or resultCount %d"
+              .formatted(length, bodyOffset, orders, results));
     }
+    payloadsOffset =
+        version < 3
+            ? sections.wrapFixedRecords(
+                buffer,
+                offset + bodyOffset,
+                offset + length,
+                buffer.getInt(offset + MODEL_LENGTH_OFFSET, LITTLE_ENDIAN),
+                orders,
+                orders + results)
+            : sections.wrapDirectory(
+                buffer,
+                offset + bodyOffset,
+                offset + length,
+                buffer.getShort(offset + SECTION_COUNT_OFFSET, LITTLE_ENDIAN) & 0xffff,
+                orders,
+                orders + results);
     this.buffer = buffer;
     this.offset = offset;
     this.length = length;
     headerLength = bodyOffset;
     orderCount = orders;
     recordCount = orders + results;
-    recordsOffset = offset + headerLength + modelLength;
     baseTimeNs = buffer.getLong(offset + BASE_TIME_OFFSET, LITTLE_ENDIAN);
     return this;
   }
@@ -167,38 +190,37 @@ public final class BatchView {
 
   /** Returns whether this batch carries a model, which is in force from this batch on. */
   public boolean hasModel() {
-    return getModelLength() > 0;
+    return sections.getModelLength() > 0;
   }
 
   /** Decodes the model that this batch carries; valid only if {@link #hasModel}. */
   public Model decodeModel() {
-    return Model.decode(buffer, offset + headerLength, getModelLength());
+    return Model.decode(buffer, sections.getModelOffset(), sections.getModelLength());
   }
 
   /** Returns a copy of the encoded model that this batch carries. */
   public byte[] copyModelBytes() {
-    byte[] bytes = new byte[getModelLength()];
-    buffer.getBytes(offset + headerLength, bytes);
+    byte[] bytes = new byte[sections.getModelLength()];
+    buffer.getBytes(sections.getModelOffset(), bytes);
     return bytes;
   }
 
   public int getGatewayId(int index) {
-    return buffer.getShort(getRecordOffset(index), LITTLE_ENDIAN) & 0xffff;
+    return sections.getGatewayId(index);
   }
 
   public int getPayloadLength(int index) {
-    return buffer.getShort(getRecordOffset(index) + RECORD_PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN)
-        & 0xffff;
+    return sections.getPayloadLength(index);
   }
 
   /** Returns an order's corrected time, which excludes its gateway's penalty. */
   public long getCorrectedTimeNs(int index) {
-    return baseTimeNs + buffer.getInt(getRecordOffset(index) + RECORD_TIME_OFFSET, LITTLE_ENDIAN);
+    return baseTimeNs + sections.getTimeOffsetNs(index);
   }
 
   /** Returns an order's declared bound, 0 for a publisher's result, or -1 for a session end. */
   public int getDeclaredBoundNs(int index) {
-    return buffer.getInt(getRecordOffset(index) + RECORD_BOUND_OFFSET, LITTLE_ENDIAN);
+    return sections.getDeclaredBoundNs(index);
   }
 
   /**
@@ -211,18 +233,14 @@ public final class BatchView {
 
   /** Returns the offset in {@link #getBuffer} of the payload of record 0. */
   public int getFirstPayloadOffset() {
-    return getRecordOffset(recordCount);
+    return payloadsOffset;
+  }
+
+  int getSourceIndex(int index) {
+    return sections.getSourceIndex(index);
   }
 
   private boolean hasHistoryFields() {
-    return headerLength == HEADER_LENGTH;
-  }
-
-  private int getModelLength() {
-    return recordsOffset - offset - headerLength;
-  }
-
-  private int getRecordOffset(int index) {
-    return recordsOffset + index * RECORD_LENGTH;
+    return headerLength >= HEADER_LENGTH;
   }
 }

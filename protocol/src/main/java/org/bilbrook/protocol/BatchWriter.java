@@ -2,17 +2,66 @@ package org.bilbrook.protocol;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Encodes the format that {@link BatchView} reads. Reusable, and allocates nothing. */
+/**
+ * Encodes the format that {@link BatchView} reads. It collects the records, and packs them after
+ * the last. Reusable, and allocates only for a batch that is larger than all before it.
+ */
 public final class BatchWriter {
+  private static final long NO_SOURCE = -1;
+
+  /** The directory and the columns' headers take more than so few records save. */
+  private static final int MAX_FIXED_RECORD_COUNT = 7;
+
+  private static final int FIXED_FORMAT_VERSION = 2;
+
+  private final int maxFixedRecordCount;
+
+  private final ExpandableArrayBuffer payloads = new ExpandableArrayBuffer();
+
+  /** A hint, which {@link #sourceKeys} confirms. */
+  private final short[] sourceIndexesByGateway = new short[Limits.MAX_GATEWAY_COUNT];
+
+  // By source. A key is a gateway identifier in the high half and a declared bound in the low.
+  private long[] sourceKeys = new long[0];
+  private int sourceCount;
+
+  // By record.
+  private int[] sourceIndexes = new int[0];
+  private int[] payloadLengths = new int[0];
+  private int[] timeOffsetsNs = new int[0];
+
+  /** The values of a column that has none for each record. */
+  private int[] columnValues = new int[0];
+
   private MutableDirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
-  private int recordOffset;
-  private int payloadOffset;
   private long baseTimeNs;
+  private int orderCount;
+  private int recordCount;
+  private int addedCount;
+  private int payloadsLength;
+  private boolean hasBufferedPayloads;
+  private boolean hasFixedRecords;
+  private int directoryOffset;
+
+  /** The offset after the last written section. */
+  private int sectionsLimit;
+
+  /** Creates a writer that gives a short batch format 2, which is then the smaller one. */
+  public BatchWriter() {
+    this(MAX_FIXED_RECORD_COUNT);
+  }
+
+  /** Creates a writer that uses format 2 for up to {@code maxFixedRecordCount} records. */
+  public BatchWriter(int maxFixedRecordCount) {
+    this.maxFixedRecordCount = maxFixedRecordCount;
+  }
 
   /**
    * Starts a batch, after which exactly {@code orderCount + resultCount} records must be added.
@@ -33,19 +82,38 @@ public final class BatchWriter {
     this.buffer = buffer;
     this.offset = offset;
     this.baseTimeNs = baseTimeNs;
+    this.orderCount = orderCount;
+    resetRecords(orderCount + resultCount);
+    int sectionCount =
+        Integer.signum(encodedModel.length)
+            + 3 * Integer.signum(recordCount)
+            + Integer.signum(orderCount);
     buffer.putInt(offset, BatchView.FORMAT_VERSION, LITTLE_ENDIAN);
     buffer.putInt(offset + BatchView.ORDER_COUNT_OFFSET, orderCount, LITTLE_ENDIAN);
     buffer.putInt(offset + BatchView.RESULT_COUNT_OFFSET, resultCount, LITTLE_ENDIAN);
-    buffer.putInt(offset + BatchView.MODEL_LENGTH_OFFSET, encodedModel.length, LITTLE_ENDIAN);
+    buffer.putShort(
+        offset + BatchView.HEADER_LENGTH_OFFSET, (short) BatchView.HEADER_LENGTH, LITTLE_ENDIAN);
+    buffer.putShort(offset + BatchView.SECTION_COUNT_OFFSET, (short) sectionCount, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.BATCH_NUMBER_OFFSET, batchNumber, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.FIRST_SEQUENCE_OFFSET, firstSequence, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.MODEL_VERSION_OFFSET, modelVersion, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.BASE_TIME_OFFSET, baseTimeNs, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.TIE_SEED_OFFSET, tieSeed, LITTLE_ENDIAN);
     writeHistoryFields(buffer, offset, 0, 0);
-    buffer.putBytes(offset + BatchView.HEADER_LENGTH, encodedModel);
-    recordOffset = offset + BatchView.HEADER_LENGTH + encodedModel.length;
-    payloadOffset = recordOffset + (orderCount + resultCount) * BatchView.RECORD_LENGTH;
+    hasFixedRecords = recordCount > 0 && recordCount <= maxFixedRecordCount;
+    if (hasFixedRecords) {
+      buffer.putInt(offset, FIXED_FORMAT_VERSION, LITTLE_ENDIAN);
+      buffer.putInt(offset + BatchView.MODEL_LENGTH_OFFSET, encodedModel.length, LITTLE_ENDIAN);
+      buffer.putBytes(offset + BatchView.HEADER_LENGTH, encodedModel);
+      sectionsLimit = offset + BatchView.HEADER_LENGTH + encodedModel.length;
+      return this;
+    }
+    directoryOffset = offset + BatchView.HEADER_LENGTH;
+    sectionsLimit = directoryOffset + sectionCount * BatchSections.DIRECTORY_ENTRY_LENGTH;
+    if (encodedModel.length > 0) {
+      buffer.putBytes(sectionsLimit, encodedModel);
+      finishSection(BatchSections.MODEL, sectionsLimit + encodedModel.length);
+    }
     return this;
   }
 
@@ -64,23 +132,24 @@ public final class BatchWriter {
       DirectBuffer payload,
       int sourceOffset,
       int payloadLength) {
-    buffer.putBytes(payloadOffset, payload, sourceOffset, payloadLength);
+    payloads.putBytes(payloadsLength, payload, sourceOffset, payloadLength);
+    hasBufferedPayloads = true;
     addRecordHeader(gatewayId, correctedTimeNs, declaredBoundNs, payloadLength);
   }
 
-  /** Adds the next record without its payload, which the caller copies. */
+  /**
+   * Adds the next record without its payload. The caller then copies all payloads to {@link
+   * #getFirstPayloadOffset}, and must not call {@link #addRecord} for this batch.
+   */
   public void addRecordHeader(
       int gatewayId, long correctedTimeNs, int declaredBoundNs, int payloadLength) {
-    long timeOffsetNs = Math.toIntExact(correctedTimeNs - baseTimeNs);
-    buffer.putLong(
-        recordOffset,
-        timeOffsetNs << (Byte.SIZE * BatchView.RECORD_TIME_OFFSET)
-            | (long) payloadLength << (Byte.SIZE * BatchView.RECORD_PAYLOAD_LENGTH_OFFSET)
-            | gatewayId,
-        LITTLE_ENDIAN);
-    buffer.putInt(recordOffset + BatchView.RECORD_BOUND_OFFSET, declaredBoundNs, LITTLE_ENDIAN);
-    recordOffset += BatchView.RECORD_LENGTH;
-    payloadOffset += payloadLength;
+    timeOffsetsNs[addedCount] = Math.toIntExact(correctedTimeNs - baseTimeNs);
+    sourceIndexes[addedCount] = findOrAddSource(gatewayId, declaredBoundNs);
+    payloadLengths[addedCount] = payloadLength;
+    payloadsLength += payloadLength;
+    if (++addedCount == recordCount) {
+      finishBatch();
+    }
   }
 
   /** Adds the next record as the end of the session of {@code gatewayId}; it counts as a result. */
@@ -88,13 +157,124 @@ public final class BatchWriter {
     addRecordHeader(gatewayId, baseTimeNs, BatchView.SESSION_END_BOUND, 0);
   }
 
-  /** Returns the offset of the next record's payload. */
-  public int getPayloadOffset() {
-    return payloadOffset;
+  /** Returns the offset of the first record's payload, once all records are added. */
+  public int getFirstPayloadOffset() {
+    if (addedCount != recordCount) {
+      throw new IllegalStateException(
+          "the batch has %d records, expected %d".formatted(addedCount, recordCount));
+    }
+    return sectionsLimit;
   }
 
-  /** Returns the length of the batch once all of its records are added. */
+  /** Returns the length of the batch, once all records are added. */
   public int getLength() {
-    return payloadOffset - offset;
+    return getFirstPayloadOffset() + payloadsLength - offset;
+  }
+
+  /** Returns each record's source index, which is at most the record's own index. */
+  int[] getSourceIndexes() {
+    return sourceIndexes;
+  }
+
+  private void resetRecords(int count) {
+    if (count > sourceKeys.length) {
+      sourceKeys = new long[2 * count];
+      sourceIndexes = new int[2 * count];
+      payloadLengths = new int[2 * count];
+      timeOffsetsNs = new int[2 * count];
+      columnValues = new int[2 * count];
+      sourceCount = sourceKeys.length;
+    }
+    Arrays.fill(sourceKeys, 0, sourceCount, NO_SOURCE);
+    recordCount = count;
+    sourceCount = 0;
+    addedCount = 0;
+    payloadsLength = 0;
+    hasBufferedPayloads = false;
+  }
+
+  /** A fifth of all records start a source, so a branch would be mispredicted often. */
+  private int findOrAddSource(int gatewayId, int declaredBoundNs) {
+    long key = (long) gatewayId << Integer.SIZE | Integer.toUnsignedLong(declaredBoundNs);
+    int hintIndex = gatewayId & (Limits.MAX_GATEWAY_COUNT - 1);
+    int sourceIndex = sourceIndexesByGateway[hintIndex];
+    long difference = sourceKeys[sourceIndex] ^ key;
+    int newMask = (int) ((difference | -difference) >> 63);
+    sourceIndex += (sourceCount - sourceIndex) & newMask;
+    sourceCount -= newMask;
+    sourceKeys[sourceIndex] = key;
+    sourceIndexesByGateway[hintIndex] = (short) sourceIndex;
+    return sourceIndex;
+  }
+
+  private void finishBatch() {
+    if (hasFixedRecords) {
+      writeFixedRecords();
+    } else {
+      writeColumns();
+    }
+    if (hasBufferedPayloads) {
+      buffer.putBytes(sectionsLimit, payloads, 0, payloadsLength);
+    }
+  }
+
+  /** In format 2, each record is its own source. */
+  private void writeFixedRecords() {
+    for (int index = 0; index < recordCount; index++) {
+      long sourceKey = sourceKeys[sourceIndexes[index]];
+      buffer.putShort(sectionsLimit, (short) (sourceKey >> Integer.SIZE), LITTLE_ENDIAN);
+      buffer.putShort(sectionsLimit + 2, (short) payloadLengths[index], LITTLE_ENDIAN);
+      buffer.putInt(sectionsLimit + 4, timeOffsetsNs[index], LITTLE_ENDIAN);
+      buffer.putInt(sectionsLimit + 8, (int) sourceKey, LITTLE_ENDIAN);
+      sourceIndexes[index] = index;
+      sectionsLimit += BatchView.RECORD_LENGTH;
+    }
+  }
+
+  private void writeColumns() {
+    buffer.putInt(sectionsLimit, sourceCount, LITTLE_ENDIAN);
+    int boundsOffset = writeSourceColumn(sectionsLimit + Integer.BYTES, Integer.SIZE);
+    finishSection(BatchSections.SOURCES, writeSourceColumn(boundsOffset, 0));
+    finishSection(
+        BatchSections.SOURCE_INDEXES,
+        BitColumn.writeColumn(buffer, sectionsLimit, sourceIndexes, recordCount));
+    finishSection(
+        BatchSections.PAYLOAD_LENGTHS,
+        BitColumn.writeColumn(buffer, sectionsLimit, payloadLengths, recordCount));
+    if (orderCount > 0) {
+      finishSection(BatchSections.TIMES, writeTimes());
+    }
+  }
+
+  private int writeSourceColumn(int columnOffset, int keyShift) {
+    for (int i = 0; i < sourceCount; i++) {
+      columnValues[i] = (int) (sourceKeys[i] >> keyShift);
+    }
+    return BitColumn.writeColumn(buffer, columnOffset, columnValues, sourceCount);
+  }
+
+  private int writeTimes() {
+    int groupCount = BatchSections.countTimeGroups(orderCount);
+    for (int group = 0; group < groupCount; group++) {
+      int first = group * BatchSections.TIME_GROUP_SIZE;
+      int end = Math.min(first + BatchSections.TIME_GROUP_SIZE, orderCount);
+      int minNs = Integer.MAX_VALUE;
+      for (int i = first; i < end; i++) {
+        minNs = Math.min(minNs, timeOffsetsNs[i]);
+      }
+      for (int i = first; i < end; i++) {
+        timeOffsetsNs[i] = Math.subtractExact(timeOffsetsNs[i], minNs);
+      }
+      columnValues[group] = minNs;
+    }
+    int timesOffset = BitColumn.writeColumn(buffer, sectionsLimit, columnValues, groupCount);
+    return BitColumn.writeColumn(buffer, timesOffset, timeOffsetsNs, orderCount);
+  }
+
+  private void finishSection(int type, int limit) {
+    buffer.putShort(directoryOffset, (short) type, LITTLE_ENDIAN);
+    buffer.putInt(directoryOffset + Short.BYTES, limit - sectionsLimit, LITTLE_ENDIAN);
+    directoryOffset += BatchSections.DIRECTORY_ENTRY_LENGTH;
+    sectionsLimit = limit;
   }
 }

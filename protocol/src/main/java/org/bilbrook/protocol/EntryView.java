@@ -2,6 +2,7 @@ package org.bilbrook.protocol;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -25,19 +26,20 @@ import org.jspecify.annotations.Nullable;
  * 48 i64 utcOffsetNs: UTC minus market time
  * 56 i64 utcVariationNs: see {@link #getUtcVariationNs}
  * 64 the batch;
- *    for each of its orders, i32 stamp minus corrected time (see StampExtensionRecord);
- *    {@link OutcomeBlock}s;
+ *    its orders' {@link PackedStamps}, which take the length that the other sections leave;
+ *    {@link OutcomeBlock}s and, with a batch, {@link PackedOutcomes};
  *    control records, each an i32 length and a message of control-record.xml
  * </pre>
  *
  * <p>Stored entries of format version 1 end their header before proposalTimeNs, and those of
- * version 2 before utcVariationNs.
+ * version 2 before utcVariationNs. Before version 4, each order has an i32 stamp minus corrected
+ * time (see StampExtensionRecord), and no outcome is packed.
  */
 public final class EntryView {
   public static final int HEADER_LENGTH = 64;
   public static final long UNKNOWN_VARIATION = -1;
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int BATCH_LENGTH_OFFSET = 4;
   private static final int BATCH_NUMBER_OFFSET = 8;
   private static final int FIRST_SEQUENCE_OFFSET = 16;
@@ -55,10 +57,19 @@ public final class EntryView {
   }
 
   private final BatchView batch = new BatchView();
+  private final PackedStamps packedStamps = new PackedStamps();
+  private final PackedOutcomes packedOutcomes = new PackedOutcomes();
+  private final UnsafeBuffer plainOutcomes = new UnsafeBuffer(new byte[0]);
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
   private int headerLength;
   private int batchLength;
+  private int stampsLength;
+  private boolean isPacked;
+
+  // The decoded sections, each null until it is read.
+  private long @Nullable [] stampOffsetsNs;
+  private @Nullable DirectBuffer outcomes;
 
   /** Null until the control records have been searched; empty if the entry has no extensions. */
   private @Nullable DirectBuffer stampExtensions;
@@ -105,6 +116,8 @@ public final class EntryView {
     this.buffer = buffer;
     this.offset = offset;
     stampExtensions = null;
+    stampOffsetsNs = null;
+    outcomes = null;
     batchLength = buffer.getInt(offset + BATCH_LENGTH_OFFSET, LITTLE_ENDIAN);
     if ((batchLength | getOutcomesLength() | getControlLength()) < 0
         || (long) batchLength + getOutcomesLength() + getControlLength() > length - headerLength) {
@@ -115,6 +128,14 @@ public final class EntryView {
     if (hasBatch()) {
       batch.wrap(buffer, offset + headerLength, batchLength);
     }
+    isPacked = version >= 4 && hasBatch();
+    int orderCount = hasBatch() ? batch.getOrderCount() : 0;
+    stampsLength =
+        isPacked && orderCount > 0
+            ? Math.max(
+                PackedStamps.computeMinLength(orderCount),
+                length - headerLength - batchLength - getOutcomesLength() - getControlLength())
+            : orderCount * Integer.BYTES;
     int expectedLength = getControlOffset() + getControlLength() - offset;
     if (length != expectedLength) {
       throw new FormatException(
@@ -204,21 +225,29 @@ public final class EntryView {
     }
   }
 
-  /** Returns whether an entry with {@code stampOffsetNs} must have a StampExtensionRecord. */
-  public static boolean needsStampExtension(long stampOffsetNs) {
-    return stampOffsetNs <= Integer.MIN_VALUE || stampOffsetNs >= Integer.MAX_VALUE;
-  }
-
   /**
    * Returns whether the stamp of the order at {@code index} is known. Releases up to 0.2.0 did not
    * store a stamp that was more than 2.147 s from its corrected time.
    */
   public boolean hasStamp(int index) {
-    return !needsStampExtension(getStampOffsetNs(index)) || findStampExtensions().capacity() > 0;
+    if (isPacked) {
+      return true;
+    }
+    int offsetNs = getStampOffsetNs(index);
+    boolean isSaturated = offsetNs == Integer.MIN_VALUE || offsetNs == Integer.MAX_VALUE;
+    return !isSaturated || findStampExtensions().capacity() > 0;
   }
 
   /** Returns the stamp that the gateway gave the order at {@code index}, if {@link #hasStamp}. */
   public long getStampNs(int index) {
+    if (isPacked) {
+      if (stampOffsetsNs == null) {
+        stampOffsetsNs =
+            packedStamps.readStampOffsets(buffer, getStampsOffset(), getOutcomesOffset(), batch);
+      }
+      return batch.getCorrectedTimeNs(index)
+          + stampOffsetsNs[Objects.checkIndex(index, batch.getOrderCount())];
+    }
     DirectBuffer extensions = findStampExtensions();
     long extension =
         extensions.capacity() == 0 ? 0 : extensions.getInt(index * Integer.BYTES, LITTLE_ENDIAN);
@@ -246,8 +275,23 @@ public final class EntryView {
     return stampExtensions;
   }
 
+  /**
+   * Returns a buffer of exactly this entry's {@link OutcomeBlock}s, until the next {@link #wrap}.
+   */
+  public DirectBuffer getOutcomes() {
+    if (outcomes == null && isPacked) {
+      outcomes =
+          packedOutcomes.unpackBlocks(buffer, getOutcomesOffset(), getControlOffset(), batch);
+    } else if (outcomes == null) {
+      plainOutcomes.wrap(buffer, getOutcomesOffset(), getOutcomesLength());
+      outcomes = plainOutcomes;
+    }
+    return outcomes;
+  }
+
+  /** Returns the offset of the stored section that {@link #getOutcomes} decodes. */
   public int getOutcomesOffset() {
-    return getStampsOffset() + (hasBatch() ? batch.getOrderCount() * Integer.BYTES : 0);
+    return getStampsOffset() + stampsLength;
   }
 
   public int getOutcomesLength() {

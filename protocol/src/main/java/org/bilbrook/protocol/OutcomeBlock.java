@@ -8,8 +8,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A flyweight over the outcomes of consecutive orders of one gateway, which are either all
- * acknowledged in one batch or all refused for one reason. The same bytes are logged, sent to the
- * ingress and forwarded to the gateway.
+ * acknowledged in one batch or all refused for one reason. The same bytes are sent to the ingress
+ * and forwarded to the gateway. The log stores acknowledgements as {@link PackedOutcomes}.
  *
  * <pre>
  *  0 u16 gatewayId

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -15,6 +16,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.MessageSeal;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
@@ -68,6 +70,22 @@ class FeedVectorTest {
             key.key, new byte[batch.getLength()], batch.getLength(), substitute.byteArray(), 0);
     key.ciphertext = decryptor.storeCiphertext(id, substitute, 0, length);
     assertFalse(decryptor.isAuthentic(key));
+  }
+
+  @Test
+  void encodesPackedBatch() throws IOException {
+    UnsafeBuffer expected = readVector("PackedBatch");
+    var buffer = new UnsafeBuffer(new byte[expected.capacity()]);
+    var payloads = new UnsafeBuffer("hiaxyzok".getBytes(StandardCharsets.US_ASCII));
+
+    var writer = new BatchWriter(0).startBatch(buffer, 0, 5, 100, 3, new byte[0], 1000, 42, 3, 1);
+    BatchWriter.writeHistoryFields(buffer, 0, 6, 11);
+    writer.addRecord(7, 1005, 40_000, payloads, 0, 2);
+    writer.addRecord(8, 998, 25_000, payloads, 2, 1);
+    writer.addRecord(7, 1030, 40_000, payloads, 3, 3);
+    writer.addRecord(9, 1000, 0, payloads, 6, 2);
+
+    assertEquals(expected, buffer);
   }
 
   @Test

@@ -85,8 +85,8 @@ final class EntryWriter {
           entry, EntryView.HEADER_LENGTH, identity.publicEpoch(), historyHash);
       historyHash = batch.wrap(entry, EntryView.HEADER_LENGTH, batchLength).computeHash();
     }
-    controlOffset = merger.writePrivateSections(entry, outcomesOffset + batchLength, nextSequence);
-    outcomesOffset += batchLength + merger.getOrderCount() * Integer.BYTES;
+    outcomesOffset = merger.writeStamps(entry, outcomesOffset + batchLength);
+    controlOffset = merger.writeOutcomes(entry, outcomesOffset);
   }
 
   /** Writes the last section, and returns whether the entry has any content. */
@@ -99,7 +99,6 @@ final class EntryWriter {
     if (!hasFinishedEntry) {
       control.writeLeadership(identity);
     }
-    merger.writeStampExtensions(control);
     merger.writeConfirmations(control);
     sessions.writeChanges(control);
     halt.writeChanges(control, merger.hasOrders());

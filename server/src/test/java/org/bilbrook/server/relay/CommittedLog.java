@@ -17,7 +17,7 @@ final class CommittedLog {
 
   void appendBatch(byte[] batch) {
     BatchView view = new BatchView().wrap(new UnsafeBuffer(batch), 0, batch.length);
-    int stampsLength = view.getOrderCount() * Integer.BYTES;
+    int stampsLength = Math.ceilDiv(view.getOrderCount(), Byte.SIZE);
     var entry = new UnsafeBuffer(new byte[EntryView.HEADER_LENGTH + batch.length + stampsLength]);
     EntryView.writeHeader(
         entry, view.getBatchNumber(), view.getFirstSequence(), 0, batch.length, 0, 0);

@@ -2,6 +2,7 @@ package org.bilbrook.server.relay;
 
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,10 +47,10 @@ class ResultsFeedTest {
         delivery -> {
           BatchView batch = delivery.getBatch();
           assertEquals(
-              BatchView.HEADER_LENGTH
-                  + batch.getRecordCount()
-                      * (BatchView.RECORD_LENGTH + getPayloadLength(batch.getBatchNumber())),
-              batch.getLength());
+              batch.getRecordCount() * getPayloadLength(batch.getBatchNumber()),
+              batch.getOffset() + batch.getLength() - batch.getFirstPayloadOffset());
+          assertEquals(0, batch.getOrderCount());
+          assertFalse(batch.hasModel());
           assertEquals(0, batch.getTieSeed());
           received.addAll(describeRecords(batch, 0));
           if (!delivery.isLate()) {

@@ -43,12 +43,22 @@ class LogFormatFuzzTest {
         Arrays.copyOfRange(entry, EntryView.HEADER_LENGTH, endOffset),
         bytes -> {
           BatchView batch = new BatchView().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
-          int recordsLength = batch.getRecordCount() * BatchView.RECORD_LENGTH;
           assertAscending(
               bytes[0] == 1 ? VERSION_1_BATCH_HEADER_LENGTH : BatchView.HEADER_LENGTH,
-              batch.getFirstPayloadOffset() - recordsLength,
               batch.getFirstPayloadOffset(),
               bytes.length);
+          // Without its payloads, the buffer rejects any read past the sections.
+          batch.wrap(
+              new UnsafeBuffer(bytes, 0, batch.getFirstPayloadOffset()),
+              0,
+              batch.getFirstPayloadOffset());
+          batch.copyModelBytes();
+          for (int index = 0; index < batch.getRecordCount(); index++) {
+            batch.getGatewayId(index);
+            batch.getPayloadLength(index);
+            batch.getCorrectedTimeNs(index);
+            batch.getDeclaredBoundNs(index);
+          }
         },
         FormatException.class);
   }
@@ -64,6 +74,10 @@ class LogFormatFuzzTest {
               view.getOutcomesOffset(),
               view.getControlOffset(),
               bytes.length);
+          view.getOutcomes();
+          if (view.hasBatch() && view.getBatch().getOrderCount() > 0) {
+            view.getStampNs(0);
+          }
         },
         FormatException.class);
   }

@@ -8,13 +8,11 @@ import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.protocol.BatchWriter;
-import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
-import org.bilbrook.server.replica.state.ControlWriter;
+import org.bilbrook.protocol.PackedStamps;
 
 /**
  * Pairs the sorted keys of one batch with the queued records, and writes the batch's records.
@@ -31,17 +29,15 @@ final class BatchAssembler {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
+  private final PackedStamps stamps = new PackedStamps();
+
   // By slot.
-  private final short[] batchIndexes = new short[Limits.MAX_BATCH_RECORD_COUNT];
   private final long[] payloadLocations = new long[Limits.MAX_BATCH_RECORD_COUNT];
   private final long[] stampsNs = new long[Limits.MAX_BATCH_RECORD_COUNT];
 
   // By batch index.
   private final short[] slots = new short[Limits.MAX_BATCH_RECORD_COUNT];
   private final long[] stampOffsetsNs = new long[Limits.MAX_BATCH_RECORD_COUNT];
-  private final UnsafeBuffer stampExtensions =
-      new UnsafeBuffer(new byte[Limits.MAX_BATCH_RECORD_COUNT * Integer.BYTES]);
-  private int stampExtensionCount;
 
   // By gateway.
   private final int[] recordCounts = new int[Limits.MAX_GATEWAY_COUNT];
@@ -117,11 +113,6 @@ final class BatchAssembler {
     prefetchSum = sum;
   }
 
-  /** Returns each slot's batch index, once the headers are written. */
-  short[] getBatchIndexes() {
-    return batchIndexes;
-  }
-
   private void takeFromRun(RunBuffer runs, Run run, int firstSlot, int count) {
     DirectBuffer records = runs.getRecords();
     long baseStampNs = run.baseStampNs;
@@ -160,7 +151,6 @@ final class BatchAssembler {
   private int takeSlot(int gatewayId, int batchIndex) {
     int slot = groupCursors[gatewayId]++;
     slots[batchIndex] = (short) slot;
-    batchIndexes[slot] = (short) batchIndex;
     return slot;
   }
 
@@ -187,25 +177,7 @@ final class BatchAssembler {
   }
 
   /** Writes each order's stamp minus its corrected time, and returns the offset after them. */
-  int writeStampOffsets(MutableDirectBuffer buffer, int offset, int orderCount) {
-    boolean needsExtensions = false;
-    for (int i = 0; i < orderCount; i++) {
-      needsExtensions |= EntryView.needsStampExtension(stampOffsetsNs[i]);
-      buffer.putInt(offset + i * Integer.BYTES, (int) stampOffsetsNs[i], LITTLE_ENDIAN);
-    }
-    stampExtensionCount = needsExtensions ? orderCount : 0;
-    return offset + orderCount * Integer.BYTES;
-  }
-
-  /** Writes the part of the last stamp offsets that exceeds 32 bits, if there is any. */
-  void writeStampExtensions(ControlWriter control) {
-    for (int i = 0; i < stampExtensionCount; i++) {
-      long extension = (stampOffsetsNs[i] - (int) stampOffsetsNs[i]) >> Integer.SIZE;
-      stampExtensions.putInt(i * Integer.BYTES, (int) extension, LITTLE_ENDIAN);
-    }
-    if (stampExtensionCount > 0) {
-      control.writeStampExtensions(stampExtensions, stampExtensionCount * Integer.BYTES);
-      stampExtensionCount = 0;
-    }
+  int writeStampOffsets(MutableDirectBuffer buffer, int offset, BatchWriter batch, int orderCount) {
+    return stamps.writeStampOffsets(buffer, offset, batch, stampOffsetsNs, orderCount);
   }
 }

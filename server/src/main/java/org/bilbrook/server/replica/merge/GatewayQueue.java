@@ -2,6 +2,7 @@ package org.bilbrook.server.replica.merge;
 
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.PackedOutcomes;
 import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,6 @@ final class GatewayQueue {
   private long maximaScanNumber;
   private int maxBoundNs;
   private int maxPayloadLength;
-  private int declaredBoundNs;
-  private int firstIndexOffset;
   private int takenCount;
 
   /** Whether the merger lists this queue as having outcomes for the next entry. */
@@ -164,19 +163,13 @@ final class GatewayQueue {
    * Prepares for a batch, and returns how many of its records are this gateway's.
    *
    * @param movementNs how far the ordering may move this gateway's times
-   * @param indexOffset where this gateway's part of the batch indexes starts
+   * @param indexOffset where this gateway's group of slots starts
    */
   int startBatch(BatchAssembler assembler, long movementNs, int indexOffset) {
     // BoundLimits keeps the sum within an int.
-    declaredBoundNs = Math.toIntExact(maxBoundNs + movementNs);
-    firstIndexOffset = indexOffset;
+    int declaredBoundNs = Math.toIntExact(maxBoundNs + movementNs);
     takenCount = assembler.startGroup(gatewayId, indexOffset, declaredBoundNs);
     return takenCount;
-  }
-
-  /** Acknowledges this batch's records as results, which have no bound. */
-  void clearDeclaredBound() {
-    declaredBoundNs = 0;
   }
 
   /**
@@ -185,12 +178,7 @@ final class GatewayQueue {
    * @param refusalLimit the offset beyond which refusals that no taken order follows are deferred
    * @return the offset after the last block
    */
-  int writeOutcomes(
-      MutableDirectBuffer buffer,
-      int offset,
-      long baseSequence,
-      short[] batchIndexes,
-      int refusalLimit) {
+  int writeOutcomes(MutableDirectBuffer buffer, int offset, int refusalLimit) {
     int limit = offset;
     int acknowledgedCount = 0;
     for (; firstRun != null; firstRun = firstRun.next) {
@@ -200,8 +188,7 @@ final class GatewayQueue {
         acknowledgedCount += run.undecidedCount - run.queuedCount;
         run.undecidedCount = run.queuedCount;
       } else if (acknowledgedCount < takenCount || limit < refusalLimit) {
-        limit +=
-            writeAcknowledgements(buffer, limit, baseSequence, batchIndexes, acknowledgedCount);
+        limit = writeAcknowledgements(buffer, limit, acknowledgedCount);
         acknowledgedCount = 0;
         int blockLength =
             OutcomeBlock.writeRefusals(
@@ -224,30 +211,18 @@ final class GatewayQueue {
     if (firstRun == null) {
       lastRun = null;
     }
-    return limit
-        + writeAcknowledgements(buffer, limit, baseSequence, batchIndexes, acknowledgedCount);
+    return writeAcknowledgements(buffer, limit, acknowledgedCount);
   }
 
-  private int writeAcknowledgements(
-      MutableDirectBuffer buffer, int offset, long baseSequence, short[] batchIndexes, int count) {
+  private int writeAcknowledgements(MutableDirectBuffer buffer, int offset, int count) {
     if (count == 0) {
-      return 0;
+      return offset;
     }
-    int length =
-        OutcomeBlock.writeAcknowledgements(
-            buffer,
-            offset,
-            gatewayId,
-            nextOutcomeSequence,
-            count,
-            confirmedSequence,
-            baseSequence,
-            declaredBoundNs,
-            batchIndexes,
-            firstIndexOffset);
+    int limit =
+        PackedOutcomes.writeAcknowledgements(
+            buffer, offset, gatewayId, nextOutcomeSequence, count, confirmedSequence);
     nextOutcomeSequence += count;
-    firstIndexOffset += count;
     takenCount -= count;
-    return length;
+    return limit;
   }
 }

@@ -286,8 +286,8 @@ public final class OrderMerger {
   }
 
   /**
-   * Writes the next batch at {@code offset}, unless it would be empty. {@link
-   * #writePrivateSections} must follow.
+   * Writes the next batch at {@code offset}, unless it would be empty. {@link #writeStamps} and
+   * {@link #writeOutcomes} must follow.
    *
    * @param buffer wraps a whole byte array
    * @param closedThroughNs no source will send an order whose time is below it
@@ -330,18 +330,18 @@ public final class OrderMerger {
     startGroups();
     assembler.takeRecords(runs, recordCount);
     orderer.awaitKeys();
-    int payloadsOffset = batch.getPayloadOffset();
     assembler.writeOrderHeaders(batch, keys, orderCount, baseTimeNs, penaltiesNs);
     for (int index = orderCount; index < recordCount; index++) {
-      int gatewayId = resultGatewayIds.pollInt();
-      queues[gatewayId].clearDeclaredBound();
-      assembler.writeResultHeader(batch, index, gatewayId, baseTimeNs);
+      assembler.writeResultHeader(batch, index, resultGatewayIds.pollInt(), baseTimeNs);
     }
     while (!endedGatewayIds.isEmpty()) {
       batch.addSessionEnd(endedGatewayIds.pollInt());
     }
     assembler.copyPayloads(
-        runs.getRecords().byteArray(), buffer.byteArray(), payloadsOffset, recordCount);
+        runs.getRecords().byteArray(),
+        buffer.byteArray(),
+        batch.getFirstPayloadOffset(),
+        recordCount);
     return batch.getLength();
   }
 
@@ -353,21 +353,25 @@ public final class OrderMerger {
     return recordCount + sessionEndCount;
   }
 
+  /** Writes the last batch's stamps, and returns the offset after them. */
+  public int writeStamps(MutableDirectBuffer buffer, int offset) {
+    return assembler.writeStampOffsets(buffer, offset, batch, orderCount);
+  }
+
   /**
-   * Writes the last batch's stamps and then all outcomes that are due, and updates the {@link
-   * FragmentProgress} of every run that remains.
+   * Writes all outcomes that are due, and updates the {@link FragmentProgress} of every run that
+   * remains.
    *
    * @return the offset after the last outcome block
    */
-  public int writePrivateSections(MutableDirectBuffer buffer, int offset, long firstSequence) {
-    int limit = assembler.writeStampOffsets(buffer, offset, orderCount);
-    short[] batchIndexes = assembler.getBatchIndexes();
+  public int writeOutcomes(MutableDirectBuffer buffer, int offset) {
+    int limit = offset;
     int refusalLimit = limit + MAX_TRAILING_REFUSAL_BYTES + recordCount * Short.BYTES;
     int queueCount = listedCount;
     listedCount = 0;
     for (int i = 0; i < queueCount; i++) {
       GatewayQueue queue = queues[listedGatewayIds[i]];
-      limit = queue.writeOutcomes(buffer, limit, firstSequence, batchIndexes, refusalLimit);
+      limit = queue.writeOutcomes(buffer, limit, refusalLimit);
       queue.isListed = false;
       if (queue.hasDueRefusals()) {
         listQueue(queue);
@@ -375,10 +379,6 @@ public final class OrderMerger {
     }
     scanRuns();
     return limit;
-  }
-
-  public void writeStampExtensions(ControlWriter control) {
-    assembler.writeStampExtensions(control);
   }
 
   /** Frees the finished runs, and derives bounds and retained fragments from the others. */

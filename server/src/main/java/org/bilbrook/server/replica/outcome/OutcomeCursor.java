@@ -87,9 +87,10 @@ final class OutcomeCursor {
 
     boolean hasEarlierBlock = false;
     boolean hasMatch = false;
-    int limit = entry.getControlOffset();
-    for (int offset = entry.getOutcomesOffset(); offset < limit; offset += block.getLength()) {
-      if (block.wrap(buffer, offset).checkLength(limit).getGatewayId() != gatewayId) {
+    DirectBuffer blocks = entry.getOutcomes();
+    int limit = blocks.capacity();
+    for (int offset = 0; offset < limit; offset += block.getLength()) {
+      if (block.wrap(blocks, offset).checkLength(limit).getGatewayId() != gatewayId) {
         continue;
       }
       if (block.getFirstGatewaySequence() > nextSequence) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.OutcomeBlock;
@@ -42,11 +43,8 @@ public final class OutcomeDispatcher {
   }
 
   public void onEntryApplied(EntryView entry) {
-    unsent.appendSection(
-        entry.getNextBatchNumber() - 1,
-        entry.getBuffer(),
-        entry.getOutcomesOffset(),
-        entry.getOutcomesLength());
+    DirectBuffer blocks = entry.getOutcomes();
+    unsent.appendSection(entry.getNextBatchNumber() - 1, blocks, 0, blocks.capacity());
   }
 
   /** Schedules all unconfirmed outcomes of a gateway to be sent again. */

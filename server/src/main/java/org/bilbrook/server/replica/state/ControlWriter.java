@@ -3,7 +3,6 @@ package org.bilbrook.server.replica.state;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.function.IntToLongFunction;
-import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.protocol.Limits;
@@ -19,7 +18,6 @@ import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordEncoder;
 import org.bilbrook.protocol.sbe.control.RestorePointRecordEncoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
-import org.bilbrook.protocol.sbe.control.StampExtensionRecordEncoder;
 import org.bilbrook.protocol.sbe.control.TopologyRecordEncoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordEncoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
@@ -112,12 +110,6 @@ public final class ControlWriter {
     byte[] bytes = LineageCodec.encodeLineage(lineage);
     var encoder = new LineageRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
     finishRecord(encoder.putLineage(bytes, 0, bytes.length).limit());
-  }
-
-  public void writeStampExtensions(DirectBuffer extensions, int length) {
-    var encoder =
-        new StampExtensionRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
-    finishRecord(encoder.putExtensions(extensions, 0, length).limit());
   }
 
   public void writeTradingDecision(TradingDecision decision) {

@@ -300,9 +300,8 @@ public final class ReplicatedState {
     // The registry in a snapshot sets the limits for its outcomes.
     entry.visitControlRecords(this::applyControlRecord);
     horizonNs = entry.getHorizonNs();
-    DirectBuffer buffer = entry.getBuffer();
-    outcomes.addOutcomes(
-        nextBatchNumber - 1, buffer, entry.getOutcomesOffset(), entry.getOutcomesLength());
+    DirectBuffer blocks = entry.getOutcomes();
+    outcomes.addOutcomes(nextBatchNumber - 1, blocks, 0, blocks.capacity());
   }
 
   private void applyControlRecord(DirectBuffer buffer, int offset, int length) {

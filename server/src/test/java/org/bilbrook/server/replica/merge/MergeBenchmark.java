@@ -86,7 +86,7 @@ final class MergeBenchmark {
       long queuedNs = System.nanoTime();
       int batchLength = merger.writeBatch(entry, 0, (slot + 1) * SLOT_NS, slot, 1);
       long mergedNs = System.nanoTime();
-      merger.writePrivateSections(entry, batchLength, 1);
+      merger.writeOutcomes(entry, merger.writeStamps(entry, batchLength));
       outcomesNs += System.nanoTime() - mergedNs;
       batchNs += mergedNs - queuedNs;
       queueNs += queuedNs - startNs;

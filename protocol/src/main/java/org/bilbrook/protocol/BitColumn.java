@@ -1,0 +1,95 @@
+package org.bilbrook.protocol;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * A flyweight over bit-packed ints, each of which is read in constant time.
+ *
+ * <pre>
+ * 0 i32 base: the smallest value
+ * 4 u8  width: 0 to 32 bits
+ * 5 each value minus base in width bits, least significant bit first; zeros fill the last byte
+ * </pre>
+ */
+final class BitColumn {
+  static final int HEADER_LENGTH = 5;
+
+  private int offset;
+  private int strideBits;
+  private int width;
+  private int base;
+  private int mask;
+
+  /** Writes the first {@code count} of {@code values}, and returns the offset after them. */
+  static int writeColumn(MutableDirectBuffer buffer, int offset, int[] values, int count) {
+    int min = count == 0 ? 0 : values[0];
+    int max = min;
+    for (int i = 0; i < count; i++) {
+      min = Math.min(min, values[i]);
+      max = Math.max(max, values[i]);
+    }
+    int width = Integer.SIZE - Integer.numberOfLeadingZeros(max - min);
+    buffer.putInt(offset, min, LITTLE_ENDIAN);
+    buffer.putByte(offset + Integer.BYTES, (byte) width);
+    int limit = offset + HEADER_LENGTH;
+    long bits = 0;
+    int bitCount = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= Integer.toUnsignedLong(values[i] - min) << bitCount;
+      bitCount += width;
+      if (bitCount >= Integer.SIZE) {
+        buffer.putInt(limit, (int) bits, LITTLE_ENDIAN);
+        limit += Integer.BYTES;
+        bits >>>= Integer.SIZE;
+        bitCount -= Integer.SIZE;
+      }
+    }
+    for (; bitCount > 0; bitCount -= Byte.SIZE) {
+      buffer.putByte(limit++, (byte) bits);
+      bits >>>= Byte.SIZE;
+    }
+    return limit;
+  }
+
+  /**
+   * Points this view at a column of {@code count} values, and returns the offset after it.
+   *
+   * @throws FormatException if the column does not end by {@code limit}
+   */
+  int wrapColumn(DirectBuffer buffer, int columnOffset, int limit, int count) {
+    int valuesLength = limit - columnOffset - HEADER_LENGTH;
+    int bitCount = valuesLength < 0 ? 0 : buffer.getByte(columnOffset + Integer.BYTES) & 0xff;
+    int length = (count * bitCount + Byte.SIZE - 1) / Byte.SIZE;
+    if (bitCount > Integer.SIZE || length > valuesLength) {
+      throw new FormatException(
+          "%d bytes cannot hold a column with count %d and width %d"
+              .formatted(limit - columnOffset, count, bitCount));
+    }
+    wrapField(columnOffset + HEADER_LENGTH, bitCount, bitCount);
+    base = buffer.getInt(columnOffset, LITTLE_ENDIAN);
+    return offset + length;
+  }
+
+  /** Points this view at one field of consecutive records that have {@code recordBits} each. */
+  void wrapField(int fieldOffset, int recordBits, int fieldBits) {
+    offset = fieldOffset;
+    strideBits = recordBits;
+    width = fieldBits;
+    mask = (int) ((1L << fieldBits) - 1);
+    base = 0;
+  }
+
+  /**
+   * Returns the value at {@code index}, which the caller has checked. It loads the eight bytes that
+   * end with the value, so the column may end the buffer but must not start it.
+   */
+  int getValue(DirectBuffer buffer, int index) {
+    int firstBit = index * strideBits;
+    int wordOffset = ((firstBit + width + Byte.SIZE - 1) >> 3) - Long.BYTES;
+    long word = buffer.getLong(offset + wordOffset, LITTLE_ENDIAN);
+    return base + ((int) (word >>> (firstBit - wordOffset * Byte.SIZE)) & mask);
+  }
+}

@@ -1,0 +1,86 @@
+package org.bilbrook.protocol;
+
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * Encodes and decodes a log entry's stamp offsets: each order's stamp minus its corrected time.
+ * Most equal that of the previous order of the same source, which is 0 before the first.
+ *
+ * <p>A bitmap marks the orders whose offset differs, least significant bit first. Their differences
+ * follow as {@link Varints}.
+ */
+public final class PackedStamps {
+  private final Varints varints = new Varints();
+  private long[] lastOffsetsNs = new long[0];
+
+  /** The differences while encoding, and the offsets after decoding. */
+  private long[] valuesNs = new long[0];
+
+  /**
+   * Writes the first {@code orderCount} of {@code stampOffsetsNs}, which belong to the batch that
+   * {@code batch} has finished, and returns the offset after them.
+   */
+  public int writeStampOffsets(
+      MutableDirectBuffer buffer,
+      int offset,
+      BatchWriter batch,
+      long[] stampOffsetsNs,
+      int orderCount) {
+    resetSources(orderCount);
+    int[] sourceIndexes = batch.getSourceIndexes();
+    int limit = offset;
+    int changeCount = 0;
+    for (int first = 0; first < orderCount; first += Byte.SIZE) {
+      int changeBits = 0;
+      for (int i = first; i < Math.min(first + Byte.SIZE, orderCount); i++) {
+        long differenceNs = stampOffsetsNs[i] - lastOffsetsNs[sourceIndexes[i]];
+        lastOffsetsNs[sourceIndexes[i]] = stampOffsetsNs[i];
+        // Writing always and advancing by 0 or 1 avoids an unpredictable branch.
+        int changeBit = (int) ((differenceNs | -differenceNs) >>> 63);
+        valuesNs[changeCount] = differenceNs;
+        changeCount += changeBit;
+        changeBits |= changeBit << (i - first);
+      }
+      buffer.putByte(limit++, (byte) changeBits);
+    }
+    for (int i = 0; i < changeCount; i++) {
+      limit = Varints.writeValue(buffer, limit, valuesNs[i]);
+    }
+    return limit;
+  }
+
+  /** Returns the length of the bitmap. */
+  static int computeMinLength(int orderCount) {
+    return (orderCount + Byte.SIZE - 1) / Byte.SIZE;
+  }
+
+  /** Returns the offsets of the orders of {@code batch}, in an array that the next call reuses. */
+  long[] readStampOffsets(DirectBuffer buffer, int offset, int limit, BatchView batch) {
+    int orderCount = batch.getOrderCount();
+    resetSources(batch.getRecordCount());
+    varints.wrap(buffer, offset + computeMinLength(orderCount), limit);
+    for (int i = 0; i < orderCount; i++) {
+      int sourceIndex = batch.getSourceIndex(i);
+      if ((buffer.getByte(offset + i / Byte.SIZE) >> (i % Byte.SIZE) & 1) != 0) {
+        lastOffsetsNs[sourceIndex] += varints.readValue();
+      }
+      valuesNs[i] = lastOffsetsNs[sourceIndex];
+    }
+    if (varints.getOffset() != limit) {
+      throw new FormatException(
+          "the stamps of %d orders have length %d, expected %d"
+              .formatted(orderCount, limit - offset, varints.getOffset() - offset));
+    }
+    return valuesNs;
+  }
+
+  private void resetSources(int count) {
+    if (count > valuesNs.length) {
+      valuesNs = new long[2 * count];
+      lastOffsetsNs = new long[2 * count];
+    }
+    Arrays.fill(lastOffsetsNs, 0, count, 0);
+  }
+}
