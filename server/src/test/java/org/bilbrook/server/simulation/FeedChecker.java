@@ -28,6 +28,12 @@ import org.bilbrook.protocol.RefusalReason;
  * collected instead of thrown, since the transport catches a handler's exceptions.
  */
 final class FeedChecker {
+  /** The bytes of a batch's {@code Ciphertext} and sealed {@code Key}, other than the batch. */
+  private static final int DELIVERY_OVERHEAD_LENGTH = 189;
+
+  /** A longer delivery takes two steps of the simulation, and so can be late without a fault. */
+  int socketBufferLength = Integer.MAX_VALUE;
+
   private final LongSupplier trueClock;
   private final LongSupplier marketClock;
   private final RunDescription.Settings settings;
@@ -134,7 +140,7 @@ final class FeedChecker {
           Violation.Kind.WRONG_FEED,
           "batch " + view.getBatchNumber() + " at " + host + " has no model");
     }
-    if (delivery.isLate()) {
+    if (delivery.isLate() && view.getLength() + DELIVERY_OVERHEAD_LENGTH <= socketBufferLength) {
       lastDegradationTimeNs = trueClock.getAsLong();
     }
     long marketTimeNs = sampleMarketTime();

@@ -48,14 +48,15 @@ final class SystemRun {
     random = simulation.getRandom();
     // Each hop takes a step, and the longest step leaves too little of the default spread target.
     stepNs = STEPS_NS[random.nextInt(STEPS_NS.length - (hasDefaultSettings ? 1 : 0))];
-    simulation.setSocketBufferLength(
-        SOCKET_BUFFER_LENGTHS[random.nextInt(SOCKET_BUFFER_LENGTHS.length)]);
+    int socketBufferLength = SOCKET_BUFFER_LENGTHS[random.nextInt(SOCKET_BUFFER_LENGTHS.length)];
+    simulation.setSocketBufferLength(socketBufferLength);
     // An on-time mark must cover a round trip and two clock bounds, which take about five steps.
     long spreadTargetNs = Math.max(ReleaseSettings.DEFAULTS.spreadTargetNs(), 11 * stepNs / 2);
     RunLimits limits =
         hasDefaultSettings ? RunLimits.PRODUCTION : RunLimits.drawLimits(random, spreadTargetNs);
     cluster = new SimulatedCluster(simulation, template, limits, bug);
     checker = cluster.checker;
+    checker.socketBufferLength = socketBufferLength;
     faults = new FaultInjector(cluster, this::runFor);
   }
 
