@@ -22,8 +22,6 @@ class CalibrationLimitTest {
   /** The distance between the corrected times of the pairs that are scored without reports. */
   private static final double GAP_US = 20;
 
-  private static final DoubleUnaryOperator NO_REPORT = offsetUs -> -1;
-
   /** The deviation of the difference between two stamps' jitter of 3 us. */
   private static final double PAIR_JITTER_US = Math.hypot(3, 3);
 
@@ -40,8 +38,10 @@ class CalibrationLimitTest {
     double[] downlinksUs = random.doubles(GATEWAY_COUNT, 100, 1100).toArray();
     double[] offsetsUs = random.doubles(GATEWAY_COUNT, -40, 40).toArray();
 
-    Outcome[] rightClocks = runMarket(uplinksUs, downlinksUs, offsetsUs, NO_REPORT, false);
-    Outcome[] wrongClocks = runMarket(uplinksUs, downlinksUs, offsetsUs, NO_REPORT, true);
+    Outcome[] rightClocks =
+        runMarket(uplinksUs, downlinksUs, offsetsUs, CalibrationLimitTest::omitReport, false);
+    Outcome[] wrongClocks =
+        runMarket(uplinksUs, downlinksUs, offsetsUs, CalibrationLimitTest::omitReport, true);
 
     assertIndistinguishable(rightClocks, wrongClocks, GAP_US);
     assertEquals(
@@ -59,8 +59,8 @@ class CalibrationLimitTest {
     double[] offsetsUs = random.doubles(gatewayCount, -maxOffsetUs, maxOffsetUs).toArray();
 
     assertIndistinguishable(
-        runMarket(uplinksUs, downlinksUs, offsetsUs, NO_REPORT, false),
-        runMarket(uplinksUs, downlinksUs, offsetsUs, NO_REPORT, true),
+        runMarket(uplinksUs, downlinksUs, offsetsUs, CalibrationLimitTest::omitReport, false),
+        runMarket(uplinksUs, downlinksUs, offsetsUs, CalibrationLimitTest::omitReport, true),
         gapUs);
   }
 
@@ -92,8 +92,10 @@ class CalibrationLimitTest {
         IntStream.range(0, GATEWAY_COUNT).mapToDouble(index -> index % 5 < 3 ? 60 : 200).toArray();
     double[] offsetsUs = Arrays.stream(delaysUs).map(delayUs -> delayUs > 60 ? 30 : 0).toArray();
 
-    Outcome[] skewedPath = runMarket(delaysUs, delaysUs, offsetsUs, NO_REPORT, false);
-    Outcome[] biasedSource = runMarket(delaysUs, delaysUs, offsetsUs, NO_REPORT, true);
+    Outcome[] skewedPath =
+        runMarket(delaysUs, delaysUs, offsetsUs, CalibrationLimitTest::omitReport, false);
+    Outcome[] biasedSource =
+        runMarket(delaysUs, delaysUs, offsetsUs, CalibrationLimitTest::omitReport, true);
 
     assertIndistinguishable(skewedPath, biasedSource, GAP_US);
     assertEquals(
@@ -101,6 +103,10 @@ class CalibrationLimitTest {
     for (int index = 0; index < GATEWAY_COUNT; index++) {
       assertEquals(offsetsUs[index], biasedSource[index].residualUs, 5);
     }
+  }
+
+  private static double omitReport(double unusedOffsetUs) {
+    return -1;
   }
 
   /** Asserts equal output, although no probability is within 0.08 of both frequencies. */
