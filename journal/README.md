@@ -66,6 +66,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Path compensation from the zone's median](zone-compensation.md)
 - [The shape of the relay tree](relay-tree.md)
 - [Stripes, and what happens when two parents are slow](stripes.md)
+- [Edges that forward the stripes](edge-forwarding.md)
 - [Authenticating live ciphertext](ciphertext-digest.md)
 - [The spool, and catching up as the live stream](spool.md)
 - [Readers that fall behind](slow-readers.md)

@@ -185,6 +185,8 @@
     <field name="participantCapacity" id="13" type="int32" description="0 unless the relay is an edge"/>
     <field name="maxLeadNs" id="20" type="int64"/>
     <field name="processorWaitShare" id="21" type="float" description="Recent share of the time in which the relay waited for a CPU"/>
+    <field name="batchCount" id="22" type="int32" description="Keys since the previous report"/>
+    <field name="slowParentStripeCount" id="23" type="int32" description="Stripes from slowParent since the previous report"/>
     <group name="firms" id="14">
       <field name="firmId" id="15" type="int32"/>
       <field name="delayNs" id="16" type="int32"/>
@@ -209,6 +211,7 @@
     <field name="stripeIndex" id="6" type="uint8" description="dataStripeCount for the parity"/>
     <field name="dataStripeCount" id="7" type="uint8"/>
   </sbe:message>
+  <sbe:message name="ReportsOnly" id="31" description="From a forwarding edge to a replica, which then sends only keepalives on this connection"/>
   <sbe:message name="StripePosition" id="30" description="To each parent, which drops earlier stripes that still wait">
     <field name="firstNeededBatchNumber" id="1" type="int64"/>
   </sbe:message>

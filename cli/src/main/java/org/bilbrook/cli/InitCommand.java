@@ -16,6 +16,7 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.ClusterInitializer;
 import org.bilbrook.server.setup.CpuPlanner;
 import org.bilbrook.server.setup.RelayTreePlanner;
+import org.bilbrook.server.setup.RelayTreePlanner.ParticipantLocation;
 import org.bilbrook.server.setup.RetentionLimits;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -40,7 +41,8 @@ final class InitCommand implements Callable<Integer> {
         paramLabel = "N",
         showDefaultValue = Visibility.NEVER,
         description =
-            "Peak orders a second. Arranges the relay hosts as a tree, and sets their threads.")
+            "Peak orders a second. Sets the relays' threads, and whether they forward to each"
+                + " other.")
     long ordersPerSecond;
 
     @Option(
@@ -57,6 +59,12 @@ final class InitCommand implements Callable<Integer> {
         defaultValue = "32",
         description = "Mean payload length.")
     int payloadLength;
+
+    @Option(
+        names = "--local-participants",
+        showDefaultValue = Visibility.NEVER,
+        description = "Participants run on their relay's host, and do not load its network link.")
+    boolean hasLocalParticipants;
   }
 
   @Parameters(
@@ -139,10 +147,8 @@ final class InitCommand implements Callable<Integer> {
     }
     List<NodeConfig> nodes = new ArrayList<>(createNodes(NodeRole.REPLICA, replicaHosts, 1));
     nodes.addAll(createNodes(NodeRole.INGRESS, ingressHosts, ingressThreadCount));
-    nodes.addAll(
-        load == null
-            ? createNodes(NodeRole.RELAY, relayHosts, relayThreadCount)
-            : createRelayTree(load));
+    RelayTreePlanner.Plan relayPlan = planRelays();
+    nodes.addAll(createNodes(NodeRole.RELAY, relayHosts, relayPlan.threadCount()));
     List<Integer> assignableCpus =
         CpuPlanner.selectAssignableCpus(IntStream.range(0, hostCpuCount).boxed().toList());
     ClusterConfig cluster =
@@ -151,7 +157,7 @@ final class InitCommand implements Callable<Integer> {
             name,
             CpuPlanner.assignCpus(nodes, assignableCpus),
             RetentionLimits.parse(retention),
-            Map.of());
+            relayPlan.settings());
 
     printNextSteps(cluster);
     return 0;
@@ -182,41 +188,39 @@ final class InitCommand implements Callable<Integer> {
     return Stream.concat(sharedHosts.stream(), roleHosts.stream()).toList();
   }
 
-  private List<NodeConfig> createRelayTree(Load peak) {
-    List<String> hosts = listHosts(relayHosts);
+  private RelayTreePlanner.Plan planRelays() {
+    if (load == null) {
+      return new RelayTreePlanner.Plan(relayThreadCount, Map.of());
+    }
+    int hostCount = listHosts(relayHosts).size();
     var planner =
-        new RelayTreePlanner(peak.ordersPerSecond, peak.payloadLength, peak.participantCount);
-    if (hosts.size() < planner.computeMinHostCount()) {
+        new RelayTreePlanner(
+            load.ordersPerSecond,
+            load.payloadLength,
+            load.participantCount,
+            load.hasLocalParticipants ? ParticipantLocation.LOCAL : ParticipantLocation.REMOTE);
+    if (hostCount < planner.computeMinHostCount()) {
       throw new IllegalArgumentException(
           "%d orders a second to %d participants need %d relay hosts, but got %d; add hosts with --relays"
               .formatted(
-                  peak.ordersPerSecond,
-                  peak.participantCount,
+                  load.ordersPerSecond,
+                  load.participantCount,
                   planner.computeMinHostCount(),
-                  hosts.size()));
+                  hostCount));
     }
-    return planner.planTree(hosts.size()).stream()
-        .map(
-            relay ->
-                createNode(
-                    relay.name(),
-                    NodeRole.RELAY,
-                    hosts.get(relay.hostIndex()),
-                    relay.threadCount(),
-                    relay.parents()))
-        .toList();
+    return planner.planTree(hostCount);
   }
 
   private List<NodeConfig> createNodes(NodeRole role, List<String> roleHosts, int threadCount) {
     List<NodeConfig> nodes = new ArrayList<>();
     for (String host : listHosts(roleHosts)) {
-      nodes.add(createNode(role + "-" + (nodes.size() + 1), role, host, threadCount, List.of()));
+      nodes.add(createNode(role + "-" + (nodes.size() + 1), role, host, threadCount));
     }
     return nodes;
   }
 
   private NodeConfig createNode(
-      String nodeName, NodeRole role, String hostAndZone, int threadCount, List<String> parents) {
+      String nodeName, NodeRole role, String hostAndZone, int threadCount) {
     String[] parts = hostAndZone.split("@", 2);
     String host = parts[0];
     if (!NodeConfig.isValidHost(host)) {
@@ -236,7 +240,7 @@ final class InitCommand implements Callable<Integer> {
         new NodePorts(port),
         zone,
         threadCount,
-        parents,
+        List.of(),
         dataDirectory.resolve(nodeName));
   }
 }

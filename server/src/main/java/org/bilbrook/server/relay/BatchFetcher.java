@@ -48,7 +48,12 @@ final class BatchFetcher implements Agent {
     List<NodeConfig> edges = new ArrayList<>(node.cluster().getEdgeRelays());
     int edgeIndex = edges.indexOf(node.config());
     Collections.rotate(edges, -edgeIndex);
-    for (NodeConfig sibling : edges.subList(1, Math.min(edges.size(), SIBLING_COUNT + 1))) {
+    // Geometric distances let a batch that few edges have reach all others in few steps.
+    int distance = 0;
+    for (int rank = 0; rank < Math.min(edges.size() - 1, SIBLING_COUNT); rank++) {
+      distance =
+          Math.max(distance + 1, (int) Math.pow(edges.size(), (double) rank / SIBLING_COUNT));
+      NodeConfig sibling = edges.get(distance);
       links.add(new FetchLink(node, sibling, sibling.ports().getFirmReplayPort(0)));
     }
     List<NodeConfig> replicas = new ArrayList<>(node.cluster().getNodes(NodeRole.REPLICA));

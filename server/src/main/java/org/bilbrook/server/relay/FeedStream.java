@@ -94,6 +94,19 @@ final class FeedStream {
     return state == State.STREAMING && nextBatchNumber > releasedBatchNumber;
   }
 
+  /** Returns whether the stream is caught up, or waits for a batch that can still be sent live. */
+  boolean isWithinLiveLag() {
+    if (isCaughtUp(spool.getReleasedBatchNumber())) {
+      return true;
+    }
+    TreeKeyDecoder key = spool.getKey(nextBatchNumber);
+    return state == State.STREAMING
+        && !writer.wasLastKeyReplayed()
+        && key != null
+        && context.node.marketClock().getTimeNs() - key.releaseTimeNs()
+            <= FeedWriter.MAX_LIVE_LAG_NS;
+  }
+
   /** Returns whether the relay has the release position of a time after the logon. */
   boolean hasHeardFromLeader() {
     return reader.followsLogon(spool.getLeaderTimeNs());

@@ -29,7 +29,7 @@ final class FeedWriter {
   private static final int MAX_LENGTH_BEFORE_KEY = 256 << 10;
 
   /** A batch that is sent this long after its release time counts as replayed, and not as live. */
-  private static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final WorkerContext context;
   private final Connection control;

@@ -39,7 +39,11 @@ final class ParentLink implements ConnectionHandler {
   /** Allows for two consecutive TCP retransmission timeouts. */
   private static final long STRIPE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The stripes that have arrived since its owner last reset it. */
+  int stripeCount;
+
   private final TreeNode node;
+  private final boolean isToReplica;
   private final String name;
   private final int stripeMask;
   private final Receiver receiver;
@@ -52,22 +56,40 @@ final class ParentLink implements ConnectionHandler {
   private long lastStripeBatchNumber;
   private long leaderContactTimeNs;
 
-  ParentLink(TreeNode node, NodeConfig parent, int stripeMask, Receiver receiver) {
+  /** Stripes up to {@code lastKeyBatchNumber} are not expected from this link. */
+  ParentLink(
+      TreeNode node,
+      NodeConfig parent,
+      int stripeMask,
+      long lastKeyBatchNumber,
+      Receiver receiver) {
     this.node = node;
     this.stripeMask = stripeMask;
     this.receiver = receiver;
     name = parent.name();
-    boolean isReplica = parent.role() == NodeRole.REPLICA;
+    isToReplica = parent.role() == NodeRole.REPLICA;
+    lastStripeBatchNumber = lastKeyBatchNumber;
     leaderContactTimeNs = node.getMonotonicTimeNs() - LeaderTracker.LEADER_TIMEOUT_NS;
+    link = createLink(node, parent, this);
+  }
+
+  /** Creates a link to the port at which {@code parent} accepts child relays. */
+  static ReconnectingLink createLink(TreeNode node, NodeConfig parent, ConnectionHandler handler) {
+    boolean isReplica = parent.role() == NodeRole.REPLICA;
     int port = isReplica ? parent.ports().getDistributionPort() : parent.ports().getPeerPort(0);
-    link =
+    var link =
         new ReconnectingLink(
             node.network(),
             parent.getAddress(port),
-            Security.forClient(node.tlsMaterial(), name),
-            this);
+            Security.forClient(node.tlsMaterial(), parent.name()),
+            handler);
     link.setIdleTimeoutNs(ChildRelays.IDLE_TIMEOUT_NS);
     link.setConnectTimeoutNs(CONNECT_TIMEOUT_NS);
+    return link;
+  }
+
+  boolean isToReplica() {
+    return isToReplica;
   }
 
   String getName() {
@@ -194,6 +216,7 @@ final class ParentLink implements ConnectionHandler {
         return;
       }
       lastStripeBatchNumber = codec.wrapDecoder(stripeDecoder).batchNumber();
+      stripeCount++;
       receiver.onStripe(stripeDecoder, codec);
     }
 

@@ -91,8 +91,7 @@ final class ParticipantSession {
     // The leader may have released more than a relay that is cut off from it knows.
     isLiveEndConfirmed |= stream.hasHeardFromLeader();
     writer.sendHeartbeatIfIdle(
-        isLiveEndConfirmed && stream.isCaughtUp(spool.getReleasedBatchNumber()),
-        stream.getNextBatchNumber());
+        isLiveEndConfirmed && stream.isWithinLiveLag(), stream.getNextBatchNumber());
   }
 
   /** Handles the message whose header the context's codec has just read. */

@@ -4,13 +4,21 @@ import java.util.ArrayDeque;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.feed.BatchEncryptor;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.StripeDecoder;
+import org.bilbrook.protocol.sbe.feed.StripeEncoder;
+import org.bilbrook.server.node.release.ChildRelays;
 import org.bilbrook.server.node.release.StripeLayout;
 import org.bilbrook.server.node.time.MarketClock;
+import org.jspecify.annotations.Nullable;
 
-/** Rebuilds each ciphertext from the first stripes that suffice, and ignores the last one. */
+/**
+ * Rebuilds each ciphertext from the first stripes that suffice, and ignores the last one. An edge
+ * with children forwards a stripe when it arrives or when the others yield it, whichever is first.
+ */
 final class StripeAssembler {
   /** Receives a ciphertext whose buffer is valid only during the call. */
   interface Receiver {
@@ -25,6 +33,13 @@ final class StripeAssembler {
 
   private static final class Assembly {
     final ExpandableArrayBuffer stripes = new ExpandableArrayBuffer();
+    final UnsafeBuffer headerBuffer = new UnsafeBuffer(new byte[StripeEncoder.BLOCK_LENGTH]);
+
+    /** Valid once the stripes suffice. */
+    final StripeDecoder header =
+        new StripeDecoder()
+            .wrap(headerBuffer, 0, StripeEncoder.BLOCK_LENGTH, StripeDecoder.SCHEMA_VERSION);
+
     int totalLength;
     int stripeMask;
   }
@@ -32,19 +47,28 @@ final class StripeAssembler {
   private final StripeLayout layout;
   private final MarketClock marketClock;
   private final Receiver receiver;
+  private final @Nullable ChildRelays children;
+  private final StripeEncoder header = new FeedCodec().startMessage(new StripeEncoder());
   private final TreeMap<Long, Assembly> assembliesById = new TreeMap<>(StripeAssembler::compareIds);
   private final ArrayDeque<Assembly> spares = new ArrayDeque<>();
   private long pendingBytes;
   private long lastCompletedId;
+  private long completionTimeNs;
+  private int sufficientCount;
 
-  StripeAssembler(StripeLayout layout, MarketClock marketClock, Receiver receiver) {
+  StripeAssembler(
+      StripeLayout layout,
+      MarketClock marketClock,
+      @Nullable ChildRelays children,
+      Receiver receiver) {
+    this.children = children;
     this.layout = layout;
     this.marketClock = marketClock;
     this.receiver = receiver;
   }
 
   /** Takes a stripe, whose body is at {@code bodyOffset} of its buffer. */
-  void addStripe(StripeDecoder stripe, int bodyOffset, int bodyLength) {
+  void addStripe(StripeDecoder stripe, int bodyOffset, int bodyLength, long nowNs) {
     checkStripe(stripe, bodyLength);
     long id = stripe.ciphertextId();
     if (isObsolete(id)) {
@@ -60,22 +84,48 @@ final class StripeAssembler {
     if (assembly.totalLength != stripe.totalLength()) {
       throw new FormatException("the stripes of ciphertextId " + id + " differ in totalLength");
     }
+    if ((assembly.stripeMask >> stripe.stripeIndex() & 1) != 0) {
+      return;
+    }
+    forwardStripe(stripe, stripe.stripeIndex(), stripe.buffer(), bodyOffset, bodyLength);
     assembly.stripes.putBytes(
         stripe.stripeIndex() * bodyLength, stripe.buffer(), bodyOffset, bodyLength);
     assembly.stripeMask |= 1 << stripe.stripeIndex();
     if (Integer.bitCount(assembly.stripeMask) == dataStripeCount) {
-      int missingIndex = Integer.numberOfTrailingZeros(~assembly.stripeMask);
-      if (missingIndex < dataStripeCount) {
-        layout.restoreStripe(assembly.stripes.byteArray(), bodyLength, missingIndex);
-      }
-      completeCiphertext(stripe, assembly.stripes, 0);
+      assembly.headerBuffer.putBytes(
+          0, stripe.buffer(), stripe.offset(), StripeEncoder.BLOCK_LENGTH);
+      sufficientCount++;
     }
-    removeObsoleteAssemblies();
+    completeDueAssemblies(nowNs);
+  }
+
+  /**
+   * Completes the assemblies that have enough stripes, in order. A new parent's first stripe can
+   * make one sufficient while earlier ones still wait for a slower parent.
+   */
+  void completeDueAssemblies(long nowNs) {
+    while (!assembliesById.isEmpty()) {
+      Assembly first = assembliesById.firstEntry().getValue();
+      if (isSufficient(first)) {
+        completeAssembly(first);
+        completionTimeNs = nowNs;
+      } else if ((sufficientCount == 0 || isWithinGapTimeout(nowNs))
+          && pendingBytes <= MAX_PENDING_BYTES
+          && assembliesById.size() <= MAX_PENDING_COUNT) {
+        return;
+      }
+      assembliesById.pollFirstEntry();
+      pendingBytes -= first.stripes.capacity();
+      if (spares.size() < MAX_SPARE_COUNT) {
+        spares.addLast(first);
+      }
+    }
   }
 
   void discardStripes() {
     assembliesById.clear();
     pendingBytes = 0;
+    sufficientCount = 0;
     acceptAnyIdentifier();
   }
 
@@ -108,6 +158,19 @@ final class StripeAssembler {
     }
   }
 
+  /** Sends the stripe {@code index} of the ciphertext to which {@code stripe} belongs. */
+  private void forwardStripe(
+      StripeDecoder stripe, int index, DirectBuffer body, int bodyOffset, int bodyLength) {
+    if (children != null) {
+      header
+          .buffer()
+          .putBytes(header.offset(), stripe.buffer(), stripe.offset(), StripeEncoder.BLOCK_LENGTH);
+      header.stripeIndex((short) index);
+      children.sendStripe(
+          index, stripe.batchNumber(), header.buffer(), body, bodyOffset, bodyLength);
+    }
+  }
+
   private Assembly startAssembly(int totalLength) {
     Assembly assembly = spares.isEmpty() ? new Assembly() : spares.removeLast();
     assembly.totalLength = totalLength;
@@ -131,16 +194,26 @@ final class StripeAssembler {
             marketClock.getTimeNs()));
   }
 
-  private void removeObsoleteAssemblies() {
-    while (!assembliesById.isEmpty()
-        && (isObsolete(assembliesById.firstKey())
-            || pendingBytes > MAX_PENDING_BYTES
-            || assembliesById.size() > MAX_PENDING_COUNT)) {
-      Assembly assembly = assembliesById.pollFirstEntry().getValue();
-      pendingBytes -= assembly.stripes.capacity();
-      if (spares.size() < MAX_SPARE_COUNT) {
-        spares.addLast(assembly);
-      }
+  private boolean isWithinGapTimeout(long nowNs) {
+    return lastCompletedId != 0 && nowNs - completionTimeNs < KeyReorderBuffer.GAP_TIMEOUT_NS;
+  }
+
+  private boolean isSufficient(Assembly assembly) {
+    return Integer.bitCount(assembly.stripeMask) >= layout.getDataStripeCount();
+  }
+
+  private void completeAssembly(Assembly assembly) {
+    sufficientCount--;
+    int dataStripeCount = layout.getDataStripeCount();
+    int missingIndex = Integer.numberOfTrailingZeros(~assembly.stripeMask);
+    if (missingIndex < dataStripeCount
+        || (missingIndex == dataStripeCount
+            && children != null
+            && children.isSubscribed(missingIndex))) {
+      int length = layout.getStripeLength(assembly.totalLength);
+      layout.restoreStripe(assembly.stripes.byteArray(), length, missingIndex);
+      forwardStripe(assembly.header, missingIndex, assembly.stripes, missingIndex * length, length);
     }
+    completeCiphertext(assembly.header, assembly.stripes, 0);
   }
 }

@@ -1,16 +1,12 @@
 package org.bilbrook.server.relay;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
@@ -19,8 +15,6 @@ import org.bilbrook.protocol.sbe.feed.TreeHeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.protocol.sbe.feed.ZoneDelaysDecoder;
 import org.bilbrook.server.node.admin.FirmRegistry;
-import org.bilbrook.server.node.config.ClusterConfig;
-import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.release.ChildRelays;
 import org.bilbrook.server.node.release.StripeLayout;
@@ -30,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A relay's thread in the tree. It forwards keys and stripes to child relays at once or, on an edge
- * relay, stores one copy of each batch in the spool for all workers.
+ * A relay's thread in the tree. It forwards keys and stripes to child relays at once and, on an
+ * edge relay, then stores one copy of each batch in the spool for all workers.
  */
 public final class TreeAgent implements Agent, ParentLink.Receiver {
   /**
@@ -45,7 +39,8 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
       boolean hasLeader,
       boolean isDegraded,
       int childCount,
-      String slowParent) {}
+      String slowParent,
+      List<String> parents) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TreeAgent.class);
   private static final long LINK_TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -58,30 +53,24 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   /** After this long without a ciphertext for keys that are due, their batches are fetched. */
   private static final long STRIPE_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(120);
 
-  /**
-   * Each report takes this many paths that reach a leader, so that one slow parent does not delay
-   * it.
-   */
-  private static final int REPORT_PATH_COUNT = 2;
-
-  /** A parent whose stripes trail by this many batches is reported. */
-  private static final int SLOW_PARENT_BATCH_COUNT = 100;
+  /** Forwarding edges also serve participants, and their hosts stall for up to 150 ms. */
+  private static final long FORWARDED_STRIPE_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final TreeNode node;
   private final RelayState state;
   private final List<RelayWorker> workers;
   private final IntFunction<ByteBuffer> spoolAllocator;
-  private final List<ParentLink> parents = new ArrayList<>();
+  private final boolean isEdge;
+  private final ParentRelays parents;
   private final @Nullable ChildRelays children;
   private final StripeAssembler assembler;
   private final LeaderTracker leader;
   private final ArrivalMeasurements arrivals;
   private final ReportWriter reports;
   private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
+  private final KeyReorderBuffer keys = new KeyReorderBuffer(this::onKey);
 
-  private final int dataStripeCount;
-  private ClusterConfig followedCluster;
-  private boolean isRoot;
+  private int unreportedKeyCount;
   private long lastKeyBatchNumber;
   private long observedCommitIndex;
   private boolean isExcluded;
@@ -90,7 +79,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   private long lastCiphertextTimeNs;
   private long nextLinkTimerTimeNs;
   private long nextReportTimeNs;
-  private volatile TreeStatus status = new TreeStatus(0, 0, false, false, 0, "");
+  private volatile TreeStatus status = new TreeStatus(0, 0, false, false, 0, "", List.of());
 
   /** {@code workers} is empty unless the relay is an edge. */
   TreeAgent(
@@ -104,19 +93,18 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     this.workers = workers;
     this.spoolAllocator = spoolAllocator;
     var layout = new StripeLayout(node.cluster());
-    dataStripeCount = layout.getDataStripeCount();
-    followedCluster = node.cluster();
-    updateParents(followedCluster);
+    isEdge = !workers.isEmpty();
+    parents = new ParentRelays(node, layout, isEdge, this);
     NodePorts ports = node.config().ports();
     children =
-        workers.isEmpty()
+        !isEdge || node.settings().edgeForwarding()
             ? new ChildRelays(
                 node,
                 ports.getPeerPort(0),
-                ports.getFirmDataPort(0),
-                report -> sendReport(report.buffer(), report.buffer().capacity()))
+                isEdge ? ports.getForwardingPort() : ports.getFirmDataPort(0),
+                report -> parents.sendReport(report.buffer(), report.buffer().capacity()))
             : null;
-    assembler = new StripeAssembler(layout, node.marketClock(), this::onCiphertext);
+    assembler = new StripeAssembler(layout, node.marketClock(), children, this::onCiphertext);
     nextLinkTimerTimeNs = node.getMonotonicTimeNs();
     nextReportTimeNs = nextLinkTimerTimeNs;
     leader = new LeaderTracker(registry, this::onEpochChanged, nextReportTimeNs);
@@ -135,8 +123,9 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     reports.recordCycle(nowNs);
     if (nowNs - nextLinkTimerTimeNs >= 0) {
       nextLinkTimerTimeNs = nowNs + LINK_TIMER_INTERVAL_NS;
-      followTopology();
-      parents.forEach(ParentLink::maintainLink);
+      parents.maintainLinks(lastKeyBatchNumber, nowNs);
+      keys.emitDueKeys(nowNs);
+      assembler.completeDueAssemblies(nowNs);
     }
     if (nowNs - nextReportTimeNs >= 0) {
       nextReportTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
@@ -152,22 +141,22 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
 
   @Override
   public void onTreeMessage(int templateId, FeedCodec codec) {
-    boolean isNew =
-        switch (templateId) {
-          case TreeKeyDecoder.TEMPLATE_ID -> acceptKey(codec.wrapDecoder(keyDecoder));
-          case TreeHeartbeatDecoder.TEMPLATE_ID ->
-              acceptHeartbeat(codec.wrapDecoder(new TreeHeartbeatDecoder()));
-          default -> acceptZoneDelays(codec.wrapDecoder(new ZoneDelaysDecoder()));
-        };
-    if (isNew && children != null) {
-      children.broadcastMessage(codec.getMessage(), codec.getMessage().capacity());
+    if (templateId == TreeKeyDecoder.TEMPLATE_ID) {
+      TreeKeyDecoder key = codec.wrapDecoder(keyDecoder);
+      long nowNs = node.getMonotonicTimeNs();
+      if (leader.acceptLeader(key.epoch(), key.term(), nowNs)) {
+        keys.addKey(key.batchNumber(), codec, nowNs);
+      }
+    } else if (templateId == TreeHeartbeatDecoder.TEMPLATE_ID
+        ? acceptHeartbeat(codec.wrapDecoder(new TreeHeartbeatDecoder()))
+        : acceptZoneDelays(codec.wrapDecoder(new ZoneDelaysDecoder()))) {
+      forwardMessage(codec);
     }
   }
 
   @Override
   public void onStripe(StripeDecoder stripe, FeedCodec codec) {
-    if (children != null) {
-
+    if (children != null && !isEdge) {
       children.sendStripe(
           stripe.stripeIndex(),
           stripe.batchNumber(),
@@ -176,59 +165,29 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
           codec.getBodyOffset(),
           codec.getBodyLength());
     } else if (stripe.epoch() == leader.getEpoch()) {
-      assembler.addStripe(stripe, codec.getBodyOffset(), codec.getBodyLength());
+      assembler.addStripe(
+          stripe, codec.getBodyOffset(), codec.getBodyLength(), node.getMonotonicTimeNs());
     }
   }
 
-  /** The number of stripes, and whether this relay is an edge, change only with a restart. */
-  private void followTopology() {
-    ClusterConfig cluster = node.topology().getCluster();
-    if (cluster.equals(followedCluster)) {
-      return;
-    }
-    followedCluster = cluster;
-    NodeConfig config = cluster.findNode(node.config().name());
-    if (config != null
-        && cluster.getEdgeRelays().contains(config) == (children == null)
-        && new StripeLayout(cluster).getDataStripeCount() == dataStripeCount) {
-      updateParents(cluster);
+  private void forwardMessage(FeedCodec codec) {
+    if (children != null) {
+      children.broadcastMessage(codec.getMessage(), codec.getMessage().capacity());
     }
   }
 
-  /** Keeps each link whose parent and stripes are unchanged. */
-  private void updateParents(ClusterConfig cluster) {
-    NodeConfig config = cluster.getNode(node.config().name());
-    var layout = new StripeLayout(cluster);
-    List<ParentLink> previousLinks = new ArrayList<>(parents);
-    parents.clear();
-    for (NodeConfig parent : layout.getParents(config)) {
-      int stripeMask = layout.getStripeMask(config, parent);
-      parents.add(
-          previousLinks.stream()
-              .filter(link -> link.hasSubscription(parent.name(), stripeMask))
-              .findAny()
-              .orElseGet(() -> new ParentLink(node, parent, stripeMask, this)));
-    }
-    previousLinks.removeAll(parents);
-    previousLinks.forEach(ParentLink::close);
-    Collections.rotate(parents, cluster.getRoleIndex(config));
-    isRoot = config.parents().isEmpty();
-  }
-
-  private boolean acceptKey(TreeKeyDecoder key) {
-    if (!leader.acceptLeader(key.epoch(), key.term(), node.getMonotonicTimeNs())
-        || key.batchNumber() <= lastKeyBatchNumber) {
-      return false;
-    }
+  private void onKey(FeedCodec codec) {
+    forwardMessage(codec);
+    TreeKeyDecoder key = codec.wrapDecoder(keyDecoder);
     lastKeyBatchNumber = key.batchNumber();
     observedCommitIndex = key.logIndex();
+    unreportedKeyCount++;
     Spool spool = state.spool;
     if (spool != null) {
       spool.putKey(SpoolEntry.copyKey(key));
       arrivals.recordKey(key, node.marketClock().getTimeNs());
       onStored(spool, lastKeyBatchNumber);
     }
-    return true;
   }
 
   private void onCiphertext(long batchNumber, Ciphertext ciphertext) {
@@ -285,7 +244,8 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     observedCommitIndex = 0;
     firstNeededBatchNumber = 0;
     assembler.discardStripes();
-    if (children == null) {
+    keys.discardKeys();
+    if (isEdge) {
       var spool =
           new Spool(epoch, node.settings().spoolBytes(), spoolAllocator, node.network().getClock());
       Spool previous = state.spool;
@@ -335,10 +295,14 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
       skipOverdueStripes(spool, marketTimeNs);
       state.progress = state.progress.advanceTo(spool, leader.getTerm());
     }
-    String slowParent = spool == null ? "" : findSlowParent(spool);
+    ParentRelays.SlowParent slowParent =
+        parents.takeSlowParent(spool == null ? 0 : spool.getLastKeyBatchNumber());
     RelayReportEncoder report =
-        reports.writeReport(leader.getEpoch(), observedCommitIndex, arrivalLagNs, slowParent);
-    sendReport(report.buffer(), report.limit());
+        reports.writeReport(
+            leader.getEpoch(), observedCommitIndex, arrivalLagNs, slowParent.name());
+    report.batchCount(unreportedKeyCount).slowParentStripeCount(slowParent.stripeCount());
+    unreportedKeyCount = 0;
+    parents.sendReport(report.buffer(), report.limit());
     status =
         new TreeStatus(
             leader.getEpoch(),
@@ -346,10 +310,10 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
             state.hasLeader,
             state.isDegraded,
             children == null ? 0 : children.getChildCount(),
-            slowParent);
-    long position =
-        children == null ? firstNeededBatchNumber : children.getFirstNeededBatchNumber();
-    parents.forEach(parent -> parent.sendPosition(position));
+            slowParent.name(),
+            parents.listNames());
+    parents.sendPosition(
+        isEdge || children == null ? firstNeededBatchNumber : children.getFirstNeededBatchNumber());
   }
 
   /**
@@ -370,7 +334,8 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     }
     long overdueNs = key == null ? 0 : marketTimeNs - ArrivalMeasurements.getDueTimeNs(key);
     boolean haveStripesStopped =
-        Math.min(overdueNs, marketTimeNs - lastCiphertextTimeNs) > STRIPE_SILENCE_NS;
+        Math.min(overdueNs, marketTimeNs - lastCiphertextTimeNs)
+            > (node.settings().edgeForwarding() ? FORWARDED_STRIPE_SILENCE_NS : STRIPE_SILENCE_NS);
     if (haveStripesStopped || overdueNs > MAX_STRIPE_LAG_NS) {
       firstNeededBatchNumber = lastKeyBatchNumber + 1;
       spool.abandonCiphertexts(lastKeyBatchNumber);
@@ -378,26 +343,6 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
     if (haveStripesStopped) {
       // Stripes are not authenticated, and one corrupt identifier would hide all later ones.
       assembler.acceptAnyIdentifier();
-    }
-  }
-
-  private String findSlowParent(Spool spool) {
-    ParentLink slowest =
-        Collections.min(parents, Comparator.comparingLong(ParentLink::getLastStripeBatchNumber));
-    boolean isSlow =
-        !isRoot
-            && slowest.getLastStripeBatchNumber()
-                < spool.getLastKeyBatchNumber() - SLOW_PARENT_BATCH_COUNT;
-    return isSlow ? slowest.getName() : "";
-  }
-
-  /** A root relay reports to every replica, so that a new leader already knows the tree. */
-  private void sendReport(DirectBuffer report, int length) {
-    int pathCount = isRoot ? parents.size() : REPORT_PATH_COUNT;
-    long nowNs = node.getMonotonicTimeNs();
-    for (int index = 0; index < parents.size() && pathCount > 0; index++) {
-      ParentLink parent = parents.get(index);
-      pathCount -= parent.sendMessage(report, length) && parent.hasLeader(nowNs) ? 1 : 0;
     }
   }
 }

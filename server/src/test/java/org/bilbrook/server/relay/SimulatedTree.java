@@ -34,6 +34,7 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.replica.health.SimulatedPlacement;
 import org.bilbrook.server.replica.release.QueuedBatchDistributor;
@@ -56,6 +57,10 @@ final class SimulatedTree {
   final ClusterConfig cluster;
   final SwitchableMarketClock marketClock;
   final ReleaseSettings settings;
+
+  /** With edge forwarding, all nodes share it. Otherwise, each has its own. */
+  final LiveTopology forwardingTopology;
+
   final CommittedLog log = new CommittedLog();
   final List<QueuedBatchDistributor> distributors = new ArrayList<>();
   final List<CommittedLog.Copy> logCopies = new ArrayList<>();
@@ -93,6 +98,7 @@ final class SimulatedTree {
               .initializeCluster(directory, ports);
     }
     settings = cluster.getSettings(ReleaseSettings.DEFAULTS);
+    forwardingTopology = new LiveTopology(cluster);
     var certificates = new CertificateStore(cluster);
     tlsMaterial = certificates.loadMaterial("relay-1");
     caCertificate = certificates.loadCertificate(CertificateStore.CA_NAME);
@@ -341,6 +347,7 @@ final class SimulatedTree {
         tlsMaterial,
         clocksByNode.getOrDefault(config.name(), marketClock),
         network,
-        random);
+        random,
+        settings.edgeForwarding() ? forwardingTopology : new LiveTopology(cluster));
   }
 }

@@ -1,46 +1,44 @@
 package org.bilbrook.server.setup;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Map;
+import org.bilbrook.server.setup.RelayTreePlanner.ParticipantLocation;
+import org.bilbrook.server.setup.RelayTreePlanner.Plan;
 import org.junit.jupiter.api.Test;
 
 class RelayTreePlannerTest {
+  private static final Map<String, String> FORWARDING = Map.of("release.edge_forwarding", "true");
+
   @Test
   void connectsFewEdgesOfSmallMarketToTheLeader() {
-    var relays = new RelayTreePlanner(50_000, 32, 100).planTree(3);
+    var planner = new RelayTreePlanner(50_000, 32, 100, ParticipantLocation.REMOTE);
 
-    assertEquals(3, relays.stream().filter(it -> it.isEdge() && it.parents().isEmpty()).count());
+    assertEquals(2, planner.computeMinHostCount());
+    assertEquals(new Plan(1, Map.of()), planner.planTree(3));
   }
 
   @Test
-  void loadsRootsAndInnerRelaysEquallyAtFullScale() {
-    var planner = new RelayTreePlanner(2_000_000, 32, 1000);
+  void forwardsAmongMoreEdgesThanTheLeaderServes() {
+    var planner = new RelayTreePlanner(50_000, 32, 100, ParticipantLocation.REMOTE);
 
-    var relays = planner.planTree(planner.computeMinHostCount());
-
-    assertEquals(154, relays.size());
-    assertEquals(99, relays.stream().filter(it -> it.isEdge() && it.parents().size() == 5).count());
-    for (var parent : relays) {
-      long stripeCount =
-          relays.stream()
-              .filter(
-                  it ->
-                      it.isEdge()
-                          ? it.parents().contains(parent.name())
-                          : it.parents().indexOf(parent.name()) == 0)
-              .count();
-      assertTrue(stripeCount * 22e6 <= 220e6, parent.name());
-    }
+    assertEquals(new Plan(2, FORWARDING), planner.planTree(9));
   }
 
   @Test
-  void namesTheHostsThatTheLoadNeeds() {
-    var planner = new RelayTreePlanner(2_000_000, 32, 100);
+  void givesEachEdge13LocalParticipantsAtFullScale() {
+    var planner = new RelayTreePlanner(2_000_000, 32, 1000, ParticipantLocation.LOCAL);
 
-    var error = assertThrows(IllegalArgumentException.class, () -> planner.planTree(3));
+    assertEquals(78, planner.computeMinHostCount());
+    assertEquals(new Plan(2, FORWARDING), planner.planTree(77));
+    assertEquals(new Plan(4, FORWARDING), planner.planTree(41));
+  }
 
-    assertEquals("this load needs 26 relay hosts, but got 3", error.getMessage());
+  @Test
+  void reservesUplinkForChildrenBeforeRemoteParticipants() {
+    var planner = new RelayTreePlanner(2_000_000, 32, 100, ParticipantLocation.REMOTE);
+
+    // 500 MB/s carry five stripes of 22 MB/s, and four feeds of 88 MB/s.
+    assertEquals(1 + 100 / 4, planner.computeMinHostCount());
   }
 }

@@ -34,6 +34,12 @@ final class BenchDeployCommand implements Callable<Integer> {
   private List<String> hosts = new ArrayList<>();
 
   @Option(
+      names = "--participant-hosts",
+      paramLabel = "N",
+      description = "Run the participants on the last N hosts, instead of on their relays' hosts.")
+  private int participantHostCount;
+
+  @Option(
       names = "--directory",
       paramLabel = "DIRECTORY",
       description = "Where to write (default: ${DEFAULT-VALUE}).")
@@ -55,7 +61,12 @@ final class BenchDeployCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Deployment deployment =
         Deployment.createDeployment(
-            scenarioOptions.readScenario(), hosts, basePort, settings, directory);
+            scenarioOptions.readScenario(),
+            hosts,
+            participantHostCount,
+            basePort,
+            settings,
+            directory);
     Objects.requireNonNull(spec)
         .commandLine()
         .getOut()

@@ -46,7 +46,10 @@ public final class DeployedHost implements AutoCloseable {
   /** Runs the coordinator; {@code sampleFile} is null if no sample is requested. */
   public RunResult runCoordinator(Scenario scenario, @Nullable Path sampleFile, PrintWriter output)
       throws IOException, InterruptedException {
-    int processCount = cluster.getNodes().size() + deployment.gatewayHosts().size();
+    int processCount =
+        cluster.getNodes().size()
+            + deployment.gatewayHosts().size()
+            + deployment.participantHosts().size();
     return new Coordinator(scenario, cluster, output)
         .runScenario(getCoordinatorAddress(), processCount, sampleFile);
   }
@@ -54,10 +57,6 @@ public final class DeployedHost implements AutoCloseable {
   /** Runs this host's nodes and clients. */
   public void runLoad(Scenario scenario, PrintWriter output)
       throws IOException, InterruptedException {
-    if (deployment.unusedHosts().contains(host)) {
-      output.println("The deployment does not need " + host);
-      return;
-    }
     new LoadProcess(
             scenario,
             cluster,

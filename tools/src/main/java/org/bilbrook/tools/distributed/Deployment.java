@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,20 +16,22 @@ import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.ClusterInitializer;
 import org.bilbrook.server.setup.RelayTreePlanner;
+import org.bilbrook.server.setup.RelayTreePlanner.ParticipantLocation;
 import org.bilbrook.server.setup.RetentionLimits;
 import org.bilbrook.tools.scenario.Scenario;
 
 /**
  * A benchmark's cluster and the hosts of its load, in a directory of which every host has a copy.
- * Each edge relay shares its host with its participants.
+ *
+ * @param participantHosts empty if each edge relay shares its host with its participants
  */
 public record Deployment(
     int version,
     String coordinatorHost,
     int coordinatorPort,
     List<String> gatewayHosts,
-    List<String> unusedHosts) {
-  private static final int FORMAT_VERSION = 1;
+    List<String> participantHosts) {
+  private static final int FORMAT_VERSION = 2;
   private static final String FILE_NAME = "deployment.json";
   private static final int MIN_NODE_COUNT = 2;
   private static final int GATEWAYS_PER_HOST = 120;
@@ -41,29 +44,36 @@ public record Deployment(
 
   /**
    * Writes {@code directory}. In order, {@code hosts} become the coordinator, the replicas, the
-   * ingresses, the gateways' hosts and the relays from the roots down.
+   * ingresses, the gateways' hosts, the edge relays and the participants' hosts.
    *
+   * @param participantHostCount 0 runs each participant on its edge relay's host
    * @param basePort the first port on every host
    * @param settings values by {@code table.key} that replace the service's defaults
    */
   public static Deployment createDeployment(
       Scenario scenario,
       List<String> hosts,
+      int participantHostCount,
       int basePort,
       Map<String, String> settings,
       Path directory)
       throws IOException {
+    if (participantHostCount < 0) {
+      throw new IllegalArgumentException(
+          "the number of participant hosts must not be negative, but got " + participantHostCount);
+    }
     int replicaCount = scenario.service().replicaCount();
-    int minHostCount = 1 + replicaCount + 3 * MIN_NODE_COUNT;
+    int minHostCount = 1 + replicaCount + 3 * MIN_NODE_COUNT + participantHostCount;
     if (hosts.size() < minHostCount || Set.copyOf(hosts).size() < hosts.size()) {
       throw new IllegalArgumentException(
           "expected at least %d hosts, all different, but got %s".formatted(minHostCount, hosts));
     }
+    int firstParticipantIndex = hosts.size() - participantHostCount;
     int ingressCount =
         Math.max(
             MIN_NODE_COUNT,
             Math.min(
-                hosts.size() / HOSTS_PER_INGRESS,
+                firstParticipantIndex / HOSTS_PER_INGRESS,
                 Math.ceilDiv(scenario.load().gatewayCount(), GATEWAYS_PER_HOST)));
     int firstIngressIndex = 1 + replicaCount;
     int firstGatewayIndex = firstIngressIndex + ingressCount;
@@ -73,15 +83,28 @@ public record Deployment(
     nodes.addAll(
         createNodes(
             NodeRole.INGRESS, hosts.subList(firstIngressIndex, firstGatewayIndex), basePort, 2));
-    nodes.addAll(createRelays(scenario, hosts.subList(firstRelayIndex, hosts.size()), basePort));
-    ClusterInitializer.initializeCluster(directory, "benchmark", nodes, RETENTION, settings);
+    List<String> relayHosts = hosts.subList(firstRelayIndex, firstParticipantIndex);
+    RelayTreePlanner.Plan plan =
+        planRelays(
+            scenario,
+            relayHosts.size(),
+            participantHostCount == 0 ? ParticipantLocation.LOCAL : ParticipantLocation.REMOTE);
+
+    Map<String, String> values = new HashMap<>(plan.settings());
+    values.putAll(settings);
+    int threadCount =
+        Boolean.parseBoolean(values.get(RelayTreePlanner.FORWARDING_KEY))
+            ? Math.max(NodePorts.MIN_FORWARDING_WORKER_COUNT, plan.threadCount())
+            : plan.threadCount();
+    nodes.addAll(createNodes(NodeRole.RELAY, relayHosts, basePort, threadCount));
+    ClusterInitializer.initializeCluster(directory, "benchmark", nodes, RETENTION, values);
     var deployment =
         new Deployment(
             FORMAT_VERSION,
             hosts.getFirst(),
             basePort,
             List.copyOf(hosts.subList(firstGatewayIndex, firstRelayIndex)),
-            List.copyOf(hosts.subList(1 + ingressCount + nodes.size(), hosts.size())));
+            List.copyOf(hosts.subList(firstParticipantIndex, hosts.size())));
     AdminJson.MAPPER.writeValue(directory.resolve(FILE_NAME).toFile(), deployment);
     return deployment;
   }
@@ -102,42 +125,38 @@ public record Deployment(
   LoadProcess.Assignment createAssignment(ClusterConfig cluster, String host, int coreCount) {
     List<String> nodeNames = selectNames(cluster.getNodes(), host);
     int gatewayIndex = gatewayHosts.indexOf(host);
-    if (nodeNames.isEmpty() && gatewayIndex < 0) {
+    int participantIndex = participantHosts.indexOf(host);
+    if (nodeNames.isEmpty() && gatewayIndex < 0 && participantIndex < 0) {
       throw new IllegalArgumentException("the deployment has no host named " + host);
     }
+    List<String> localRelays =
+        participantHosts.isEmpty() ? selectNames(cluster.getEdgeRelays(), host) : List.of();
+    boolean hasParticipants = participantIndex >= 0 || !localRelays.isEmpty();
     // Polling on every core would starve the network stack.
     return new LoadProcess.Assignment(
         gatewayIndex < 0 ? null : new LoadProcess.Share(gatewayIndex, gatewayHosts.size()),
-        null,
-        selectNames(cluster.getEdgeRelays(), host),
+        participantIndex < 0
+            ? null
+            : new LoadProcess.Share(participantIndex, participantHosts.size()),
+        localRelays,
         nodeNames,
         true,
-        Math.max(1, coreCount / 4));
+        Math.max(1, coreCount * (hasParticipants ? 3 : 2) / 8));
   }
 
   private static List<String> selectNames(List<NodeConfig> nodes, String host) {
     return nodes.stream().filter(node -> node.host().equals(host)).map(NodeConfig::name).toList();
   }
 
-  private static List<NodeConfig> createRelays(
-      Scenario scenario, List<String> hosts, int basePort) {
+  private static RelayTreePlanner.Plan planRelays(
+      Scenario scenario, int edgeCount, ParticipantLocation location) {
     Scenario.Load load = scenario.withPeakLoad().load();
-    var planner =
-        new RelayTreePlanner(
+    return new RelayTreePlanner(
             Math.max(1, Math.round(load.ordersPerSecond())),
             (int) Math.ceil(load.payloadBytes().getMean()),
-            scenario.participants().count());
-    return planner.planTree(hosts.size()).stream()
-        .map(
-            relay ->
-                createNode(
-                    relay.name(),
-                    NodeRole.RELAY,
-                    hosts.get(relay.hostIndex()),
-                    basePort,
-                    relay.threadCount(),
-                    relay.parents()))
-        .toList();
+            scenario.participants().count(),
+            location)
+        .planTree(edgeCount);
   }
 
   private static List<NodeConfig> createNodes(
@@ -145,23 +164,12 @@ public record Deployment(
     return IntStream.range(0, hosts.size())
         .mapToObj(
             index ->
-                createNode(
-                    role + "-" + (index + 1),
-                    role,
-                    hosts.get(index),
-                    basePort,
-                    threadCount,
-                    List.of()))
+                createNode(role + "-" + (index + 1), role, hosts.get(index), basePort, threadCount))
         .toList();
   }
 
   private static NodeConfig createNode(
-      String name,
-      NodeRole role,
-      String host,
-      int basePort,
-      int threadCount,
-      List<String> parents) {
+      String name, NodeRole role, String host, int basePort, int threadCount) {
     return new NodeConfig(
         name,
         role,
@@ -170,7 +178,7 @@ public record Deployment(
         new NodePorts(basePort),
         name,
         threadCount,
-        parents,
+        List.of(),
         Path.of("data", name));
   }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.tools.run.HostActivity;
 import org.bilbrook.tools.run.HostReport;
 import org.bilbrook.tools.run.HostUsage;
@@ -29,20 +30,18 @@ class DeploymentTest {
   @TempDir Path directory;
 
   @Test
-  void assignsEveryNodeAndClientToExactlyOneOf150Hosts() throws IOException {
-    List<String> hosts = createHostNames(150);
-    Deployment.createDeployment(SCENARIO, hosts, 7100, Map.of(), directory);
+  void assignsEveryNodeAndClientToExactlyOneOf91Hosts() throws IOException {
+    List<String> hosts = createHostNames(91);
+    Deployment.createDeployment(SCENARIO, hosts, 0, 7100, Map.of(), directory);
     Deployment deployment = Deployment.readDeployment(directory);
     ClusterConfig cluster = ClusterConfig.load(directory.resolve("cluster.toml"));
 
     List<LoadProcess.Assignment> assignments =
-        hosts.stream()
-            .skip(1)
-            .filter(host -> !deployment.unusedHosts().contains(host))
-            .map(host -> deployment.createAssignment(cluster, host, 8))
-            .toList();
+        hosts.stream().skip(1).map(host -> deployment.createAssignment(cluster, host, 8)).toList();
 
     assertEquals("host-0", deployment.coordinatorHost());
+    assertEquals(77, cluster.getEdgeRelays().size());
+    assertTrue(cluster.getSettings(ReleaseSettings.DEFAULTS).edgeForwarding());
     assertEquals(
         cluster.getNodes().stream().map(NodeConfig::name).toList(),
         assignments.stream().flatMap(assignment -> assignment.hostedNodeNames().stream()).toList());
@@ -62,13 +61,29 @@ class DeploymentTest {
   }
 
   @Test
+  void runsRemoteParticipantsOnlyOnTheLastHosts() throws IOException {
+    List<String> hosts = createHostNames(57);
+    Deployment deployment =
+        Deployment.createDeployment(SCENARIO, hosts, 2, 7100, Map.of(), directory);
+    ClusterConfig cluster = ClusterConfig.load(directory.resolve("cluster.toml"));
+
+    assertEquals(41, cluster.getEdgeRelays().size());
+    LoadProcess.Assignment edge = deployment.createAssignment(cluster, "host-54", 8);
+    assertEquals(List.of("relay-41"), edge.hostedNodeNames());
+    assertEquals(List.of(), edge.participantRelays());
+    assertEquals(
+        new LoadProcess.Share(1, 2),
+        deployment.createAssignment(cluster, "host-56", 8).participants());
+  }
+
+  @Test
   void rejectsTooFewHosts() {
     var error =
         assertThrows(
             IllegalArgumentException.class,
             () ->
                 Deployment.createDeployment(
-                    SCENARIO, createHostNames(9), 7100, Map.of(), directory));
+                    SCENARIO, createHostNames(9), 0, 7100, Map.of(), directory));
 
     assertTrue(error.getMessage().contains("at least 10 hosts"), error.getMessage());
   }
@@ -77,7 +92,7 @@ class DeploymentTest {
   void keepsNodeLogsAfterARun() throws IOException {
     Scenario scenario = ScenarioParser.readScenario(Path.of("../scenarios/smoke.toml"));
     Deployment.createDeployment(
-        scenario, createHostNames(10), 7100, Map.of(), directory.resolve("deployment"));
+        scenario, createHostNames(10), 0, 7100, Map.of(), directory.resolve("deployment"));
     Path logFile = directory.resolve("logs", "replica-1.log");
 
     try (var _ =

@@ -13,6 +13,9 @@ public record NodePorts(int basePort) {
   /** Number of consecutive ports of each ingress or relay worker. */
   public static final int PORTS_PER_WORKER = 4;
 
+  /** A forwarding edge relay uses a port of its second worker. */
+  public static final int MIN_FORWARDING_WORKER_COUNT = 2;
+
   private static final int FIRST_WORKER_OFFSET = 3;
 
   /** Returns the number of consecutive ports that a node uses, starting at its base port. */
@@ -80,6 +83,11 @@ public record NodePorts(int basePort) {
   /** The port at which the replay thread of a relay worker accepts firms. */
   public int getFirmReplayPort(int workerIndex) {
     return getFirmPort(workerIndex) + 3;
+  }
+
+  /** The port at which a forwarding edge relay sends stripes to its children. */
+  public int getForwardingPort() {
+    return getPeerPort(1);
   }
 
   /** The port at which a relay worker accepts child relays. */

@@ -9,11 +9,14 @@ import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.RelayReportDecoder;
+import org.bilbrook.protocol.sbe.feed.ReportsOnlyDecoder;
 import org.bilbrook.protocol.sbe.feed.StripePositionDecoder;
 import org.bilbrook.protocol.sbe.feed.StripeRequestDecoder;
 import org.bilbrook.protocol.sbe.feed.StripeTicketEncoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeepaliveEncoder;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.topology.ForwardingTree;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 
@@ -32,6 +35,9 @@ public final class ChildRelays {
   /** Over a second of all stripes at the peak rate. */
   private static final int MAX_RING_BYTES = 128 << 20;
 
+  /** A connection that carries only reports gets one keepalive for this many. */
+  private static final int REPORTS_PER_KEEPALIVE = 10;
+
   private final TreeNode node;
   private final StripeRing ring;
   private final Consumer<RelayReportDecoder> onReport;
@@ -39,6 +45,7 @@ public final class ChildRelays {
   private final FeedCodec codec = new FeedCodec();
   private final RelayReportDecoder reportDecoder = new RelayReportDecoder();
   private final List<Child> children = new ArrayList<>();
+  private final List<Child> reporters = new ArrayList<>();
   private boolean hasBacklog;
   private volatile Set<String> subscriberNames = Set.of();
 
@@ -47,7 +54,9 @@ public final class ChildRelays {
       TreeNode node, int keyPort, int dataPort, Consumer<RelayReportDecoder> onReport) {
     this.node = node;
     this.onReport = onReport;
-    ring = new StripeRing((int) Math.min(MAX_RING_BYTES, node.settings().spoolBytes() / 2));
+    boolean isEdge = node.settings().edgeForwarding() && node.config().role() == NodeRole.RELAY;
+    int ringBytes = MAX_RING_BYTES / (isEdge ? ForwardingTree.STRIPE_COUNT : 1);
+    ring = new StripeRing((int) Math.min(ringBytes, node.settings().spoolBytes() / 2));
     tickets = new TicketAcceptor(node, dataPort);
     node.listenForRelays(keyPort, Child::new);
   }
@@ -72,17 +81,32 @@ public final class ChildRelays {
       DirectBuffer body,
       int bodyOffset,
       int bodyLength) {
-    StripeRing.Message message =
-        ring.appendStripe(batchNumber, header, body, bodyOffset, bodyLength, hasBacklog);
+    StripeRing.Message message = null;
     for (Child child : children) {
       for (StripeSubscriber subscriber : child.subscribers) {
         if (subscriber.stripeIndex == stripeIndex) {
+          if (message == null) {
+            message =
+                ring.appendStripe(batchNumber, header, body, bodyOffset, bodyLength, hasBacklog);
+          }
           subscriber.addMessage(message);
           subscriber.sendBacklog(ring, child.firstNeededBatchNumber);
           hasBacklog |= subscriber.hasBacklog();
         }
       }
     }
+  }
+
+  /** Returns whether any child takes the stripe {@code stripeIndex}. */
+  public boolean isSubscribed(int stripeIndex) {
+    for (Child child : children) {
+      for (StripeSubscriber subscriber : child.subscribers) {
+        if (subscriber.stripeIndex == stripeIndex) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Gives each subscriber with waiting stripes one turn, and returns the work count. */
@@ -120,15 +144,12 @@ public final class ChildRelays {
     tickets.closeExpired(nowNs);
     subscriberNames =
         children.stream()
-            .filter(child -> child.hasReported && child.subscribers.size() >= child.ticketCount)
+            .filter(child -> child.hasSentPosition && child.subscribers.size() >= child.ticketCount)
             .filter(child -> nowNs - child.lastMessageTimeNs <= PeerTable.SILENCE_TIMEOUT_NS)
             .map(child -> String.valueOf(child.connection.getPeerName()))
             .collect(Collectors.toSet());
-    for (Child child : children) {
-      if (nowNs - child.lastMessageTimeNs > IDLE_TIMEOUT_NS) {
-        child.connection.close("the relay sends no report");
-      }
-    }
+    children.forEach(child -> child.closeIfIdle(nowNs));
+    reporters.forEach(child -> child.closeIfIdle(nowNs));
   }
 
   /** Returns whether the relay {@code name} is connected for keys and its stripes. Thread-safe. */
@@ -145,8 +166,11 @@ public final class ChildRelays {
     private final List<StripeSubscriber> subscribers = new ArrayList<>();
     private int ticketCount;
 
-    /** A relay requests all of its stripes before its first report. */
-    private boolean hasReported;
+    /** A relay requests all of its stripes before its first position. */
+    private boolean hasSentPosition;
+
+    private boolean isReporter;
+    private int reportCount;
 
     private long firstNeededBatchNumber;
     private long lastMessageTimeNs = node.getMonotonicTimeNs();
@@ -167,13 +191,29 @@ public final class ChildRelays {
       lastMessageTimeNs = receiveTimeNs;
       switch (codec.readHeader(buffer, offset, length)) {
         case RelayReportDecoder.TEMPLATE_ID -> {
-          hasReported = true;
           onReport.accept(codec.wrapDecoder(reportDecoder));
+          if (isReporter && reportCount++ % REPORTS_PER_KEEPALIVE == 0) {
+            codec.sendMessage(connection::send, codec.startMessage(new TreeKeepaliveEncoder()));
+          }
         }
-        case StripePositionDecoder.TEMPLATE_ID ->
-            firstNeededBatchNumber =
-                codec.wrapDecoder(new StripePositionDecoder()).firstNeededBatchNumber();
+        case ReportsOnlyDecoder.TEMPLATE_ID -> {
+          isReporter = true;
+          if (children.remove(this)) {
+            reporters.add(this);
+          }
+        }
+        case StripePositionDecoder.TEMPLATE_ID -> {
+          hasSentPosition = true;
+          firstNeededBatchNumber =
+              codec.wrapDecoder(new StripePositionDecoder()).firstNeededBatchNumber();
+        }
         default -> sendTicket(codec.wrapDecoder(new StripeRequestDecoder()).stripeIndex());
+      }
+    }
+
+    void closeIfIdle(long nowNs) {
+      if (nowNs - lastMessageTimeNs > IDLE_TIMEOUT_NS) {
+        connection.close("the relay sends no report");
       }
     }
 
@@ -190,6 +230,7 @@ public final class ChildRelays {
     @Override
     public void onClosed(Connection closed, String reason) {
       children.remove(this);
+      reporters.remove(this);
       subscribers.forEach(subscriber -> subscriber.connection.close("key connection closed"));
     }
   }

@@ -20,6 +20,10 @@ import static org.bilbrook.protocol.SettingRanges.checkRange;
  * @param replayRateBytes most bytes per second that one relay worker replays to one firm
  * @param historyRateBytes most bytes per second that a node serves to relays that lack batches
  * @param deliveryRecordBytes disk space for each relay's delivery record; 0 records nothing
+ * @param edgeForwarding lets the edge relays forward the stripes to each other, so that the leader
+ *     sends each only once. Off by default, because the further hops cost a small market latency;
+ *     {@code init} turns it on if the leader cannot feed every edge. See
+ *     journal/edge-forwarding.md.
  */
 public record ReleaseSettings(
     long spreadTargetNs,
@@ -31,7 +35,8 @@ public record ReleaseSettings(
     long spoolBytes,
     long replayRateBytes,
     long historyRateBytes,
-    long deliveryRecordBytes) {
+    long deliveryRecordBytes,
+    boolean edgeForwarding) {
   public static final ReleaseSettings DEFAULTS =
       new ReleaseSettings(
           2_000_000,
@@ -43,7 +48,8 @@ public record ReleaseSettings(
           4L << 30,
           1L << 30,
           256L << 20,
-          4L << 30);
+          4L << 30,
+          false);
 
   private static final long ONE_SECOND_NS = 1_000_000_000;
 

@@ -1,15 +1,20 @@
 package org.bilbrook.server.node.release;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.ForwardingTree;
+import org.bilbrook.server.node.topology.Topology;
 
 /**
  * How a ciphertext is divided, and which relay carries which stripe. Both follow from the {@code
  * parents} in the cluster file: edge relays with five parents get four data stripes and the parity.
+ * With {@code edge_forwarding}, they follow from the {@link ForwardingTree}.
  */
 public final class StripeLayout {
   public static final int MAX_DATA_STRIPE_COUNT = 8;
@@ -17,6 +22,7 @@ public final class StripeLayout {
   private final ClusterConfig cluster;
   private final List<NodeConfig> relays;
   private final List<NodeConfig> edges;
+  private final boolean hasEdgeForwarding;
   private final int dataStripeCount;
 
   public StripeLayout(ClusterConfig cluster) {
@@ -29,7 +35,11 @@ public final class StripeLayout {
             .filter(count -> count > 0)
             .min()
             .orElse(0);
-    dataStripeCount = Math.clamp(minParentCount - 1L, 1, MAX_DATA_STRIPE_COUNT);
+    hasEdgeForwarding = cluster.getSettings(ReleaseSettings.DEFAULTS).edgeForwarding();
+    dataStripeCount =
+        hasEdgeForwarding
+            ? ForwardingTree.STRIPE_COUNT - 1
+            : Math.clamp(minParentCount - 1L, 1, MAX_DATA_STRIPE_COUNT);
   }
 
   public int getDataStripeCount() {
@@ -55,11 +65,37 @@ public final class StripeLayout {
     }
   }
 
-  /** Returns the nodes from which {@code relay} receives keys. */
-  public List<NodeConfig> getParents(NodeConfig relay) {
-    return relay.parents().isEmpty()
-        ? cluster.getNodes(NodeRole.REPLICA)
-        : relay.parents().stream().map(cluster::getNode).toList();
+  /**
+   * Returns the nodes from which {@code relay} receives keys, each with a bit for each stripe that
+   * it supplies. Every replica stands for the leader.
+   */
+  public Map<NodeConfig, Integer> computeStripeMasks(NodeConfig relay, Topology topology) {
+    List<NodeConfig> replicas = cluster.getNodes(NodeRole.REPLICA);
+    Map<NodeConfig, Integer> masksByParent = new LinkedHashMap<>();
+    if (hasEdgeForwarding) {
+      var tree = new ForwardingTree(topology);
+      for (int index = 0; index <= dataStripeCount; index++) {
+        String name = tree.getParent(relay.name(), index);
+        for (NodeConfig parent : name == null ? replicas : List.of(cluster.getNode(name))) {
+          masksByParent.merge(parent, 1 << index, Integer::sum);
+        }
+      }
+    } else {
+      List<NodeConfig> parents = relay.parents().stream().map(cluster::getNode).toList();
+      for (NodeConfig parent : parents.isEmpty() ? replicas : parents) {
+        masksByParent.put(parent, getStripeMask(relay, parent));
+      }
+    }
+    return masksByParent;
+  }
+
+  /** Returns the relays that connect to the replicas for stripes. */
+  public List<NodeConfig> listRootRelays(Topology topology) {
+    if (!hasEdgeForwarding) {
+      return relays.stream().filter(relay -> relay.parents().isEmpty()).toList();
+    }
+    var tree = new ForwardingTree(topology);
+    return relays.stream().filter(relay -> tree.isRoot(relay.name())).toList();
   }
 
   /**
@@ -67,7 +103,7 @@ public final class StripeLayout {
    * assigns the stripes to its parents in file order. Another relay takes what its children need
    * from its first parent, or from the leader.
    */
-  public int getStripeMask(NodeConfig relay, NodeConfig parent) {
+  private int getStripeMask(NodeConfig relay, NodeConfig parent) {
     List<String> parentNames = relay.parents();
     if (edges.contains(relay)) {
       return parentNames.isEmpty() || dataStripeCount == 1

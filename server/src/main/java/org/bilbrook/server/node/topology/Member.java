@@ -14,6 +14,7 @@ import org.bilbrook.server.node.config.NodeRole;
  * @param configuredParents the parents in the cluster file. A change of them replaces {@code
  *     parents}
  * @param isDrained whether the leader has told the node's clients to move
+ * @param childLimit the most children that a relay has in the {@link ForwardingTree}
  */
 public record Member(
     int id,
@@ -22,7 +23,14 @@ public record Member(
     Location location,
     List<String> parents,
     List<String> configuredParents,
-    boolean isDrained) {
+    boolean isDrained,
+    int childLimit) {
+  /** The {@code childLimit} of a relay that is not known to be slow. */
+  public static final int UNLIMITED = Short.MAX_VALUE;
+
+  /** The {@code childLimit} of a relay that has stopped reporting. */
+  public static final int FAILED = -1;
+
   /** Copies the lists. */
   public Member {
     parents = List.copyOf(parents);
@@ -38,7 +46,8 @@ public record Member(
         Location.fromConfig(node),
         node.parents(),
         node.parents(),
-        false);
+        false,
+        UNLIMITED);
   }
 
   /** Returns this member as an entry of {@code file}, from which it takes the host's own values. */
@@ -63,19 +72,26 @@ public record Member(
   }
 
   public Member withLocation(Location newLocation) {
-    return new Member(id, name, role, newLocation, parents, configuredParents, isDrained);
+    return new Member(
+        id, name, role, newLocation, parents, configuredParents, isDrained, childLimit);
   }
 
   public Member withParents(List<String> newParents) {
-    return new Member(id, name, role, location, newParents, configuredParents, isDrained);
+    return new Member(
+        id, name, role, location, newParents, configuredParents, isDrained, childLimit);
   }
 
   public Member withDrained(boolean isNowDrained) {
-    return new Member(id, name, role, location, parents, configuredParents, isNowDrained);
+    return new Member(
+        id, name, role, location, parents, configuredParents, isNowDrained, childLimit);
+  }
+
+  public Member withChildLimit(int newLimit) {
+    return new Member(id, name, role, location, parents, configuredParents, isDrained, newLimit);
   }
 
   public String describeState() {
-    return "%s (%s %d at %s, zone %s, parents %s%s)"
+    return "%s (%s %d at %s, zone %s, parents %s%s%s)"
         .formatted(
             name,
             role,
@@ -83,10 +99,11 @@ public record Member(
             location.formatAddress(),
             location.zone(),
             parents,
-            isDrained ? ", drained" : "");
+            isDrained ? ", drained" : "",
+            childLimit == UNLIMITED ? "" : ", at most " + Math.max(0, childLimit) + " children");
   }
 
   Member withConfiguredParents(List<String> newParents) {
-    return new Member(id, name, role, location, newParents, newParents, isDrained);
+    return new Member(id, name, role, location, newParents, newParents, isDrained, childLimit);
   }
 }

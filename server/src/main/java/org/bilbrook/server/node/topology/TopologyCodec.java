@@ -48,6 +48,7 @@ public final class TopologyCodec {
           .basePort(member.location().basePort())
           .threadCount(member.location().threadCount())
           .isDrained((short) (member.isDrained() ? 1 : 0))
+          .childLimit((short) member.childLimit())
           .name(member.name())
           .host(member.location().host())
           .zone(member.location().zone())
@@ -123,6 +124,7 @@ public final class TopologyCodec {
         new Location(entry.host(), entry.basePort(), entry.zone(), entry.threadCount()),
         splitNames(entry.parents()),
         splitNames(entry.configuredParents()),
-        entry.isDrained() != 0);
+        entry.isDrained() != 0,
+        entry.childLimit());
   }
 }

@@ -11,8 +11,10 @@ import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.StripeLayout;
 import org.bilbrook.server.node.time.PeerTable;
 import org.bilbrook.server.node.topology.LiveTopology;
+import org.jspecify.annotations.Nullable;
 
 /** Takes this replica's {@link HealthMeasure}s. */
 final class HealthSampler {
@@ -29,6 +31,8 @@ final class HealthSampler {
   private final IndexTimer commitTimer;
   private long taskTimeNs;
   private double processorDelayNs;
+  private @Nullable ClusterConfig rootRelayCluster;
+  private List<NodeConfig> rootRelays = List.of();
 
   HealthSampler(NodeContext context, long nowNs) {
     ClusterConfig cluster = context.getCluster();
@@ -86,10 +90,13 @@ final class HealthSampler {
         .toList();
   }
 
-  private List<NodeConfig> listRootRelays() {
-    return topology.getCluster().getNodes(NodeRole.RELAY).stream()
-        .filter(it -> it.parents().isEmpty())
-        .toList();
+  private synchronized List<NodeConfig> listRootRelays() {
+    LiveTopology.State state = topology.getState();
+    if (!state.cluster().equals(rootRelayCluster)) {
+      rootRelayCluster = state.cluster();
+      rootRelays = new StripeLayout(state.cluster()).listRootRelays(state.topology());
+    }
+    return rootRelays;
   }
 
   private boolean isDisconnected(NodeConfig node) {

@@ -119,6 +119,11 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     return coordinator.getStatus();
   }
 
+  /** Returns how often this replica has moved or returned an edge's children. Thread-safe. */
+  public long getTreeChangeCount() {
+    return coordinator.getTreeChangeCount();
+  }
+
   /** Thread-safe. */
   boolean hasSubscriber(String relayName) {
     return coordinator.hasSubscriber(relayName);

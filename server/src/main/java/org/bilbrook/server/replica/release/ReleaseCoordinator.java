@@ -21,6 +21,7 @@ import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.VerifiedClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root of the relay tree, on a replica's release thread: encrypts proposed batches, sends each
@@ -53,6 +54,7 @@ final class ReleaseCoordinator {
   private final ChildRelays children;
   private final StripeWriter stripes;
   private final EdgeMeter edges;
+  private final @Nullable ForwarderMonitor forwarders;
   private final ZoneDelayTable zoneDelays = new ZoneDelayTable();
   private final ReleaseSchedule schedule;
   private final BatchEncryptor encryptor;
@@ -84,6 +86,7 @@ final class ReleaseCoordinator {
     verifiedClock = new VerifiedClock(marketClock);
     NodePorts ports = node.config().ports();
     edges = new EdgeMeter(node.settings().spreadTargetNs(), node.topology());
+    forwarders = node.settings().edgeForwarding() ? new ForwarderMonitor(node.topology()) : null;
     children =
         new ChildRelays(
             node, ports.getDistributionPort(), ports.getDistributionDataPort(), this::onReport);
@@ -199,6 +202,11 @@ final class ReleaseCoordinator {
     return edgeReports;
   }
 
+  /** See {@link ForwarderMonitor#getChangeCount}. */
+  long getTreeChangeCount() {
+    return forwarders == null ? 0 : forwarders.getChangeCount();
+  }
+
   /** See {@link ChildRelays#hasSubscriber}. */
   boolean hasSubscriber(String relayName) {
     return children.hasSubscriber(relayName);
@@ -206,6 +214,9 @@ final class ReleaseCoordinator {
 
   private void runTimers(long nowNs) {
     children.runTimers(nowNs);
+    if (forwarders != null) {
+      forwarders.runTick(isLeading());
+    }
     edgeReports = edges.updateReports(nowNs);
     TreeTiming timing = edges.combineTimings();
     schedule.setTiming(timing);
@@ -250,7 +261,12 @@ final class ReleaseCoordinator {
       zoneDelays.recordDelay(firm.firmId(), FeedCodec.readField(firm::zone), firm.delayNs(), nowNs);
     }
     String relay = FeedCodec.readField(report::relay);
-    edges.recordReport(relay, FeedCodec.readField(report::slowParent), report, nowNs);
+    String slowParent = FeedCodec.readField(report::slowParent);
+    edges.recordReport(relay, slowParent, report, nowNs);
+    if (forwarders != null) {
+      forwarders.recordReport(
+          relay, slowParent, report.slowParentStripeCount(), report.batchCount());
+    }
     ObservedCommit known = observedCommit;
     if (report.epoch() == logEpoch.getAsLong()
         && (known.epoch() != report.epoch() || report.observedCommitIndex() > known.index())) {

@@ -42,6 +42,10 @@ public final class ReleaseService {
     context.getPeerTable().addConnectionCheck(distributor::hasSubscriber);
     context.addStatus("release", distributor::getStatus);
     NodeMetrics metrics = context.getMetrics();
+    metrics.addCounter(
+        "release_tree_changes",
+        "Times that this replica has moved or returned the children of a forwarding edge",
+        distributor::getTreeChangeCount);
     metrics.addGauge(
         "release_batch_number",
         "Release position as of this replica's last leadership",

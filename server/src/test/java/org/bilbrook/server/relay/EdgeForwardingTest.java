@@ -1,0 +1,176 @@
+package org.bilbrook.server.relay;
+
+import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.topology.ForwardingTree;
+import org.bilbrook.server.setup.LocalTopology;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Edge relays that forward stripes to each other, with round trips of 1 to 4 ms. */
+class EdgeForwardingTest {
+  @TempDir private Path directory;
+  private SimulatedTree tree;
+  private List<String> edges;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 5, 6, 16, 77})
+  void deliversEveryBatchOnTimeWithoutFetches(int edgeCount) throws IOException {
+    startTree(1, edgeCount);
+
+    tree.runBatches(300);
+
+    tree.assertPromisesHold();
+    assertNoLateDeliveryAfter(500);
+    assertEquals(0, countLogReads());
+    assertEquals(0, tree.leader.getTreeChangeCount());
+  }
+
+  /** The first edge is the root of a stripe, and the last has only leaves as children. */
+  @ParameterizedTest
+  @ValueSource(strings = {"relay-1", "relay-16"})
+  void movesAndReturnsChildrenOfKilledEdgeWithoutDelayingOthers(String name) throws IOException {
+    startTree(1, 16);
+    List<String> children = createTree().listChildren(name);
+    List<RecordingParticipant> others = listParticipantsExceptOf(List.of(name));
+
+    tree.killNode(name);
+    tree.runBatches(1000);
+    assertEquals(List.of(), createTree().listChildren(name));
+    tree.startRelay(name);
+    tree.runBatches(2500);
+
+    assertEquals(children, createTree().listChildren(name));
+    tree.assertPromisesHold();
+    others.forEach(participant -> assertEquals(0, participant.countLateAfter(500)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void isLiveWithinThreeSecondsAfterAThirdOfEdgesFail(long seed) throws IOException {
+    startTree(seed, 24);
+    List<String> failed = new ArrayList<>(edges);
+    Collections.shuffle(failed, tree.simulation.getRandom());
+
+    // An isolated host closes no connection.
+    failed.subList(0, 8).forEach(seed % 2 == 0 ? tree::killNode : tree.simulation::isolateHost);
+    tree.runBatches(3000);
+
+    assertAllLiveAndOnTime();
+  }
+
+  @Test
+  void isLiveWithinThreeSecondsAfterAllForwardersOfTwoStripesFail() throws IOException {
+    startTree(1, 20);
+    for (int index = 0; index < edges.size(); index += ForwardingTree.STRIPE_COUNT) {
+      edges.subList(index, index + 2).forEach(tree::killNode);
+    }
+
+    tree.runBatches(3000);
+
+    assertAllLiveAndOnTime();
+  }
+
+  @Test
+  void continuesUnderNewLeader() throws IOException {
+    startTree(1, 16);
+
+    tree.killNode("replica-1");
+    tree.simulation.runFor(200 * MILLISECOND_NS);
+    tree.electLeader(1);
+    tree.runBatches(1000);
+
+    assertAllLiveAndOnTime();
+    assertEquals(0, tree.leader.getTreeChangeCount());
+  }
+
+  /** On average, four of the 20 hosts are stalled at any time. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void takesNoActionWhileHostsStallForUpTo150Milliseconds(long seed) throws IOException {
+    startTree(seed, 20);
+    Random random = tree.simulation.getRandom();
+    List<String> relayNames = listRelayNames();
+
+    for (int round = 0; round < 30; round++) {
+      Collections.shuffle(edges, random);
+      edges.subList(0, 4).forEach(name -> tree.setPaused(name, true));
+      for (int count = random.nextInt(20, 151); count > 0; count--) {
+        tree.runBatches(1);
+        tree.participants.forEach(it -> assertEquals(FeedState.LIVE, it.client.getState()));
+      }
+      edges.subList(0, 4).forEach(name -> tree.setPaused(name, false));
+      tree.runBatches(30);
+    }
+
+    tree.assertPromisesHold();
+    assertEquals(0, tree.forwardingTopology.get().version());
+    assertEquals(relayNames, listRelayNames());
+    assertEquals(0, countLogReads());
+  }
+
+  private void startTree(long seed, int edgeCount) throws IOException {
+    tree =
+        new SimulatedTree(
+            seed,
+            directory,
+            LocalTopology.createDefault()
+                .withRelays(edgeCount, 2)
+                .withSetting("release.edge_forwarding", "true")
+                .withSetting("release.spread_target", "\"20ms\""));
+    edges = new ArrayList<>(tree.cluster.getEdgeRelays().stream().map(NodeConfig::name).toList());
+    tree.simulation.setTickNs(200_000);
+    for (NodeConfig source : tree.cluster.getNodes()) {
+      for (String edge : edges) {
+        long delayNs = tree.simulation.getRandom().nextLong(500_000, 2_000_000);
+        tree.simulation.setDelay(source.name(), edge, delayNs, 100_000);
+      }
+    }
+    tree.addLiveParticipants(edgeCount);
+    tree.runBatches(500);
+  }
+
+  private void assertAllLiveAndOnTime() {
+    tree.participants.forEach(it -> assertEquals(FeedState.LIVE, it.client.getState()));
+    long batchNumber = tree.log.getLastBatchNumber();
+    tree.runBatches(200);
+    tree.assertPromisesHold();
+    assertNoLateDeliveryAfter(batchNumber);
+  }
+
+  private void assertNoLateDeliveryAfter(long batchNumber) {
+    for (RecordingParticipant participant : tree.participants) {
+      assertEquals(tree.log.getLastBatchNumber(), participant.getLastBatchNumber());
+      assertEquals(0, participant.countLateAfter(batchNumber), participant.client.getRelayName());
+    }
+  }
+
+  private ForwardingTree createTree() {
+    return new ForwardingTree(tree.forwardingTopology.get());
+  }
+
+  private List<String> listRelayNames() {
+    return tree.participants.stream().map(it -> it.client.getRelayName()).toList();
+  }
+
+  private List<RecordingParticipant> listParticipantsExceptOf(List<String> names) {
+    return tree.participants.stream()
+        .filter(it -> !names.contains(it.client.getRelayName()))
+        .toList();
+  }
+
+  private int countLogReads() {
+    return tree.logCopies.stream().mapToInt(copy -> copy.readCount).sum();
+  }
+}
