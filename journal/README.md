@@ -88,6 +88,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Keeping the queue short while load is shed](overload-control.md)
 - [Failure reactions that sustain an overload](overload-feedback.md)
 - [The order path between hosts](order-path-between-hosts.md)
+- [The full job](full-job.md)
 - [Which timeouts can go](timeout-removal.md)
 
 ## Firms

@@ -138,7 +138,8 @@ final class IdealEstimator {
       double errorUs = errorsUs[first] - errorsUs[second];
       calibration.addPair(
           earlierCount / 2.0 / SAMPLE_COUNT, countPositive(gapUs + errorUs - correctionUs) > 0);
-      double raceGapUs = RACE_SPREAD_US * Math.abs(random.nextDouble() - random.nextDouble());
+      double firstPhase = random.nextDouble();
+      double raceGapUs = RACE_SPREAD_US * Math.abs(firstPhase - random.nextDouble());
       lostRaceCount +=
           countPositive(raceGapUs + errorUs) - countPositive(raceGapUs + errorUs - correctionUs);
       raceCount++;
@@ -175,7 +176,7 @@ final class IdealEstimator {
             .mapToDouble(
                 joint -> Arrays.stream(joint).mapToDouble(it -> Math.log(StatUtils.sum(it))).sum())
             .toArray();
-    int accurateIndex = MarketKind.Clocks.ACCURATE.ordinal();
+    int accurateIndex = List.of(MarketKind.Clocks.values()).indexOf(MarketKind.Clocks.ACCURATE);
     for (int index = accurateIndex; index < logWeights.length; index += PRIORS.length) {
       logWeights[index] += Math.log(accurateOdds);
     }
