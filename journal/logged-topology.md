@@ -25,12 +25,29 @@ None of these was timed; they were decided by reading the code and by the tests 
 **A wrong guess.** The first version kept a member that the leader's file lacked for as long as it ran. Renaming a node is how a lost key
 is revoked, and the key's holder could have stayed a member by staying connected.
 
+## Changing the members
+
+At first the list of nodes mirrored the leader's file, so a failover to a replica with an older copy removed a new node, and adding one
+took a rolling restart. Now the file only creates the first topology, and `MemberChanges` holds the rules. Nothing here was timed.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who adds a node | The leader, when a process with a valid certificate announces itself | Rejected. A removed node's key would add it again |
+| | **An operator's command** | Chosen. Removed names stay in the log and are never reused, because certificates cannot be revoked |
+| Order of the steps | The file first | Rejected. A change that the leader refuses would stay in the file |
+| | **Check, certificate, log, file** | Chosen. A repeated command takes its defaults from the logged member, so it picks the same port |
+| A parent relay's successor | Runs beside it, and takes over its children | Rejected for now. A relay without children starts as an edge, and cannot become a parent while it runs |
+| | **Takes its position in one step** | Chosen. Its children use the parity meanwhile, as during a restart, and keep their other stripes |
+
+A rolling restart used to close a removed node's connections. Without it they would have stayed open, keys included, so
+`MemberConnections` closes them on the admin, tree and fetch ports, and the time mesh and the sequencer close theirs.
+
 ## Limits
 
-- The list of nodes still follows the leader's cluster file, because consensus and the time mesh read their members at start.
+- The list of replicas still follows the leader's cluster file, because consensus reads its members at start.
 - The number of stripes, and whether a relay is an edge, change only with a restart.
 - A duplicate that reaches no replica's admin port is not checked.
 
 ## Tests
 
-`TopologyTest`, `LoggedTopologyTest` in the simulation, and `MovedNodeTest` on real processes.
+`TopologyTest`, `LoggedTopologyTest` in the simulation, and `MovedNodeTest` and `MemberCommandTest` on real processes.

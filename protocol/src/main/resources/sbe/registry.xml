@@ -42,6 +42,7 @@
       <field name="threadCount" id="4" type="uint16"/>
       <field name="isDrained" id="5" type="uint8"/>
       <field name="childLimit" id="11" type="int16" description="The most children of a forwarding edge; -1 if it has failed"/>
+      <field name="state" id="12" type="uint8" description="0 active, 1 joining, 2 leaving"/>
       <data name="name" id="6" type="text"/>
       <data name="host" id="7" type="text"/>
       <data name="zone" id="8" type="text"/>
@@ -57,6 +58,9 @@
       <field name="rate" id="6" type="double"/>
       <field name="causeMask" id="7" type="int32"/>
       <data name="name" id="8" type="text"/>
+    </group>
+    <group name="removed" id="5" description="Former members">
+      <data name="name" id="1" type="text"/>
     </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -43,6 +43,7 @@ public final class BilbrookCommand {
     TradingCommand.Halt.class,
     TradingCommand.Resume.class,
     FirmCommand.class,
+    MemberCommand.class,
     LogCommand.class,
     CertificateCommand.class,
     OrdersCommand.class,

@@ -31,7 +31,8 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     showDefaultValues = true)
 final class InitCommand implements Callable<Integer> {
-  private static final int PORT_ALIGNMENT = 100;
+  static final int PORT_ALIGNMENT = 100;
+  static final int DEFAULT_BASE_PORT = 7100;
 
   /** The peak load for which the relay tree is planned. */
   static final class Load {
@@ -128,7 +129,7 @@ final class InitCommand implements Callable<Integer> {
   private int hostCpuCount;
 
   @Option(names = "--base-port", paramLabel = "PORT", description = "First port on each host.")
-  private int basePort = 7100;
+  private int basePort = DEFAULT_BASE_PORT;
 
   @Option(
       names = "--data-directory",

@@ -13,7 +13,6 @@ import picocli.CommandLine.Mixin;
 
 /** Halts or resumes trading. Both are idempotent, so they are repeated across a leader change. */
 abstract class TradingCommand implements Callable<Integer> {
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
 
   @Command(
@@ -42,7 +41,7 @@ abstract class TradingCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (AdminClient client = clusterOptions.openAdminClient()) {
-      JsonNode status = callLeader(client);
+      JsonNode status = client.callLeader(adminCommand, Map.of(), REPLY_TIMEOUT);
       if (adminCommand.equals(HaltCommands.HALT_COMMAND)) {
         System.out.println(
             "Trading is halted. Last sequence number: " + status.path("committed_sequence") + ".");
@@ -54,20 +53,6 @@ abstract class TradingCommand implements Callable<Integer> {
         System.out.println("Trading is open.");
       }
       return 0;
-    }
-  }
-
-  private JsonNode callLeader(AdminClient client) throws IOException {
-    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
-    while (true) {
-      try {
-        return client.callNode(client.findLeader(TIMEOUT), adminCommand, Map.of(), REPLY_TIMEOUT);
-      } catch (IOException e) {
-        if (System.nanoTime() - deadlineNs >= 0) {
-          throw new IOException("the change is not confirmed: " + e.getMessage(), e);
-        }
-        AdminClient.awaitRetry();
-      }
     }
   }
 }

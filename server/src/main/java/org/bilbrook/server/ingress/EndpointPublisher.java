@@ -9,7 +9,6 @@ import org.bilbrook.protocol.sbe.gateway.EndpointsEncoder;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.LiveTopology;
-import org.bilbrook.server.node.topology.Location;
 import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ final class EndpointPublisher {
   private final @Nullable LiveTopology topology;
   private final Map<Connection, Integer> gatewayIdsByConnection = new LinkedHashMap<>();
   private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
-  private List<Location> sentLocations = List.of();
+  private List<Member> sentIngresses = List.of();
   private long checkTimeNs;
 
   /** {@code topology} is null for a worker outside a cluster, which sends nothing. */
@@ -41,10 +40,12 @@ final class EndpointPublisher {
     }
     checkTimeNs = nowNs;
     gatewayIdsByConnection.keySet().removeIf(Connection::isClosed);
-    List<Location> locations =
-        topology.get().getMembers(NodeRole.INGRESS).stream().map(Member::location).toList();
-    if (!locations.equals(sentLocations)) {
-      sentLocations = locations;
+    List<Member> ingresses =
+        topology.get().getMembers(NodeRole.INGRESS).stream()
+            .map(it -> it.withDrained(false))
+            .toList();
+    if (!ingresses.equals(sentIngresses)) {
+      sentIngresses = ingresses;
       gatewayIdsByConnection.forEach((connection, id) -> sendEndpoints(topology, connection, id));
     }
   }

@@ -1,9 +1,10 @@
 package org.bilbrook.server.node;
 
-import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.SystemEpochNanoClock;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.HostClock;
@@ -12,6 +13,7 @@ import org.bilbrook.server.node.time.TimeMesh;
 import org.bilbrook.server.node.time.TimeSynchronizer;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
+import org.bilbrook.transport.ScheduledAgent;
 import org.bilbrook.transport.Security;
 
 /** Starts market time on a node of any role. */
@@ -31,8 +33,9 @@ public final class TimeService {
       NodeContext context, EpochNanoClock realTimeClock, long kernelId) {
     Network network = context.createNetwork();
     var host = new HostClock(network.getClock(), realTimeClock, kernelId);
-    var synchronizer = new TimeSynchronizer(host, createMesh(context, network, host));
-    context.startEventLoop("time", network, IdlePolicy.BLOCKING, List.of(synchronizer));
+    var agent = new TimeAgent(context, network, host);
+    TimeSynchronizer synchronizer = agent.synchronizer;
+    context.startEventLoop("time", network, IdlePolicy.BLOCKING, List.of(agent));
 
     MarketClock clock = synchronizer.getClock();
     context.addReadinessCheck("market time is synchronized", clock::isSynchronized);
@@ -65,29 +68,63 @@ public final class TimeService {
     return clock.getTimeNs();
   }
 
-  private static TimeMesh createMesh(NodeContext context, Network network, HostClock host) {
-    List<NodeConfig> nodes =
-        context.getCluster().getNodes().stream()
-            .sorted(Comparator.comparing(it -> it.role() != NodeRole.REPLICA))
-            .toList();
-    List<TimeMesh.Member> members =
-        nodes.stream()
-            .map(
-                it ->
-                    new TimeMesh.Member(
-                        it.name(),
-                        it.getAddress(it.ports().getTimePort(it.role())),
-                        Security.forClient(context.getTlsMaterial(), it.name())))
-            .toList();
-    NodeConfig node = context.getNode();
-    int replicaCount = context.getCluster().getNodes(NodeRole.REPLICA).size();
-    var mesh =
-        new TimeMesh(
-            network, host, context.getPeerTable(), members, replicaCount, nodes.indexOf(node));
-    network.listen(
-        node.getBindAddress(node.ports().getTimePort(node.role())),
-        Security.forMutualServer(context.getTlsMaterial()),
-        mesh::acceptPeer);
-    return mesh;
+  /** Runs the synchronizer, and keeps its mesh equal to the topology. */
+  private static final class TimeAgent implements ScheduledAgent {
+    final TimeSynchronizer synchronizer;
+    private final TimeMesh mesh;
+    private final NodeContext context;
+    private ClusterConfig followedCluster;
+
+    TimeAgent(NodeContext context, Network network, HostClock host) {
+      this.context = context;
+      followedCluster = context.getCluster();
+      NodeConfig node = context.getNode();
+      List<TimeMesh.Member> members = listMembers();
+      mesh =
+          new TimeMesh(
+              network,
+              host,
+              context.getPeerTable(),
+              members,
+              followedCluster.getNodes(NodeRole.REPLICA).size(),
+              members.stream().map(TimeMesh.Member::name).toList().indexOf(node.name()));
+      network.listen(
+          node.getBindAddress(node.ports().getTimePort(node.role())),
+          Security.forMutualServer(context.getTlsMaterial()),
+          mesh::acceptPeer);
+      synchronizer = new TimeSynchronizer(host, mesh);
+    }
+
+    @Override
+    public int doWork() {
+      if (!followedCluster.equals(context.getTopology().getCluster())) {
+        followedCluster = context.getTopology().getCluster();
+        mesh.setMembers(listMembers());
+      }
+      return synchronizer.doWork();
+    }
+
+    @Override
+    public long getIdleTimeoutNs() {
+      return synchronizer.getIdleTimeoutNs();
+    }
+
+    @Override
+    public String roleName() {
+      return synchronizer.roleName();
+    }
+
+    private List<TimeMesh.Member> listMembers() {
+      return Stream.concat(
+              context.getCluster().getNodes(NodeRole.REPLICA).stream(),
+              followedCluster.getNodes().stream().filter(it -> it.role() != NodeRole.REPLICA))
+          .map(
+              it ->
+                  new TimeMesh.Member(
+                      it.name(),
+                      it.getAddress(it.ports().getTimePort(it.role())),
+                      Security.forClient(context.getTlsMaterial(), it.name())))
+          .toList();
+    }
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.admin.ConfigurationStore;
+import org.bilbrook.server.node.admin.MemberCommands;
 import org.bilbrook.server.node.admin.TopologyPublisher;
 import org.bilbrook.server.node.admin.TopologySubscriber;
 import org.bilbrook.server.node.topology.Announcement;
@@ -42,6 +43,7 @@ public record TopologyService(
       publisher = new TopologyPublisher(topology, store, network.getClock(), name, announcement);
       context.addStatus(TopologyPublisher.CONFLICTS_SECTION, publisher::getConflicts);
       context.addStatus(STATUS_SECTION, topology);
+      MemberCommands.addCommands(context::addAdminCommand, topology);
     }
     context
         .getMetrics()

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.FetchResult;
@@ -39,28 +40,17 @@ final class BatchFetcher implements Agent {
   private final ArrayDeque<Fetch> gapFetches = new ArrayDeque<>();
   private final ArrayDeque<Fetch> historyFetches = new ArrayDeque<>();
 
+  private ClusterConfig followedCluster;
+
   /** The first batch that a reader lacks, from which all gaps are filled ahead of it. */
   private long readAheadBatchNumber = Long.MAX_VALUE;
 
   BatchFetcher(TreeNode node, RelayState state) {
     this.node = node;
     this.state = state;
-    List<NodeConfig> edges = new ArrayList<>(node.cluster().getEdgeRelays());
-    int edgeIndex = edges.indexOf(node.config());
-    Collections.rotate(edges, -edgeIndex);
-    // Geometric distances let a batch that few edges have reach all others in few steps.
-    int distance = 0;
-    for (int rank = 0; rank < Math.min(edges.size() - 1, SIBLING_COUNT); rank++) {
-      distance =
-          Math.max(distance + 1, (int) Math.pow(edges.size(), (double) rank / SIBLING_COUNT));
-      NodeConfig sibling = edges.get(distance);
-      links.add(new FetchLink(node, sibling, sibling.ports().getFirmReplayPort(0)));
-    }
-    List<NodeConfig> replicas = new ArrayList<>(node.cluster().getNodes(NodeRole.REPLICA));
-    Collections.rotate(replicas, -edgeIndex);
-    replicas.forEach(
-        replica -> links.add(new FetchLink(node, replica, replica.ports().getReplayPort())));
-    replicaCount = replicas.size();
+    replicaCount = node.cluster().getNodes(NodeRole.REPLICA).size();
+    followedCluster = node.cluster();
+    updateLinks();
   }
 
   /** Thread-safe. A session has one request at a time, which bounds their number. */
@@ -71,6 +61,10 @@ final class BatchFetcher implements Agent {
 
   @Override
   public int doWork() {
+    if (!followedCluster.equals(node.topology().getCluster())) {
+      followedCluster = node.topology().getCluster();
+      updateLinks();
+    }
     int workCount = 0;
     for (FetchLink link : links) {
       workCount += link.maintainLink();
@@ -94,6 +88,39 @@ final class BatchFetcher implements Agent {
   @Override
   public String roleName() {
     return "fetcher";
+  }
+
+  /** Links to the next edge relays and to the replicas, and keeps the links that exist. */
+  private void updateLinks() {
+    List<NodeConfig> edges = new ArrayList<>(followedCluster.getEdgeRelays());
+    int edgeIndex = edges.indexOf(followedCluster.findNode(node.config().name()));
+    if (edgeIndex < 0 && !links.isEmpty()) {
+      return;
+    }
+    List<FetchLink> previousLinks = new ArrayList<>(links);
+    links.clear();
+    Collections.rotate(edges, -edgeIndex);
+    // Geometric distances let a batch that few edges have reach all others in few steps.
+    int distance = 0;
+    for (int rank = 0; rank < Math.min(edges.size() - 1, SIBLING_COUNT); rank++) {
+      distance =
+          Math.max(distance + 1, (int) Math.pow(edges.size(), (double) rank / SIBLING_COUNT));
+      NodeConfig sibling = edges.get(distance);
+      addLink(previousLinks, sibling, sibling.ports().getFirmReplayPort(0));
+    }
+    List<NodeConfig> replicas = new ArrayList<>(node.cluster().getNodes(NodeRole.REPLICA));
+    Collections.rotate(replicas, -edgeIndex);
+    replicas.forEach(replica -> addLink(previousLinks, replica, replica.ports().getReplayPort()));
+    previousLinks.removeAll(links);
+    previousLinks.forEach(FetchLink::close);
+  }
+
+  private void addLink(List<FetchLink> previousLinks, NodeConfig source, int port) {
+    links.add(
+        previousLinks.stream()
+            .filter(link -> link.getSource().name().equals(source.name()))
+            .findAny()
+            .orElseGet(() -> new FetchLink(node, source, port)));
   }
 
   /** Asks the next source if it is time to, and returns whether the request has ended. */

@@ -79,6 +79,12 @@ final class FetchLink implements ConnectionHandler {
     return link.doWork();
   }
 
+  /** Fails the request in flight, and stops reconnecting. */
+  void close() {
+    link.close();
+    endFetch(FetchResult.createFailure(Status.UNAVAILABLE, "the source is no longer a sibling"));
+  }
+
   void startFetch(Fetch request, long nowNs) {
     fetch = request;
     startTimeNs = nowNs;

@@ -36,7 +36,7 @@ public final class ClusterInitializer {
   private static final String NODES_COMMENT =
       """
 
-      # One [[nodes]] table for each process. Append new nodes at the end, and keep the order.
+      # One [[nodes]] table for each process. `bilbrook member` adds and removes them.
       #   role            replica (3 or 5 of them), ingress or relay
       #   host            address at which nodes and firms reach the node
       #   bind            address on which the node listens; default: host
@@ -137,7 +137,7 @@ public final class ClusterInitializer {
     return text.toString();
   }
 
-  private static String formatNode(NodeConfig node) {
+  static String formatNode(NodeConfig node) {
     var text = new StringBuilder("\n[[nodes]]\n");
     text.append(formatString("name", node.name()));
     text.append(formatString("role", node.role().toString()));
@@ -153,11 +153,14 @@ public final class ClusterInitializer {
     if (!node.cpus().isEmpty()) {
       text.append(formatString("cpus", CpuLists.formatCpus(node.cpus())));
     }
-    if (!node.parents().isEmpty()) {
-      text.append(
-          node.parents().stream().collect(Collectors.joining("\", \"", "parents = [\"", "\"]\n")));
-    }
+    text.append(formatParents(node.parents()));
     return text.append(formatString("data_directory", node.dataDirectory().toString())).toString();
+  }
+
+  static String formatParents(List<String> parents) {
+    return parents.isEmpty()
+        ? ""
+        : parents.stream().collect(Collectors.joining("\", \"", "parents = [\"", "\"]\n"));
   }
 
   /** A shell removes the quotes of a value such as {@code "4GiB"}. */

@@ -1,18 +1,32 @@
 package org.bilbrook.server.setup;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.config.SettingsBinder;
+import org.bilbrook.server.node.topology.LiveTopology;
 
 /** The values in effect that should be equal in every copy of the cluster file. */
 public final class ClusterValues {
-  /** The admin command that returns the values with which a node started. */
+  /** The admin command that returns a node's values. */
   public static final String COMMAND = "node.configuration";
 
   private ClusterValues() {}
+
+  /** Describes a running node's file, with the ingresses and relays of its topology. */
+  public static Map<String, String> describeCluster(LiveTopology topology) {
+    ClusterConfig file = topology.getFile();
+    List<NodeConfig> nodes = new ArrayList<>(file.getNodes(NodeRole.REPLICA));
+    topology.get().members().stream()
+        .filter(member -> member.role() != NodeRole.REPLICA)
+        .forEach(
+            member -> nodes.add(member.withParents(member.configuredParents()).toConfig(file)));
+    return describeCluster(file.withNodes(nodes));
+  }
 
   /** Returns the name, each setting and each node, without the keys that only its host reads. */
   public static Map<String, String> describeCluster(ClusterConfig cluster) {
@@ -22,10 +36,11 @@ public final class ClusterValues {
     for (NodeConfig node : cluster.getNodes()) {
       values.put(
           "node " + node.name(),
-          "%s %d at %s:%d (zone %s, threads %d, parents %s)"
+          "%s at %s:%d (zone %s, threads %d, parents %s)"
               .formatted(
-                  node.role(),
-                  cluster.getRoleIndex(node) + 1,
+                  node.role() == NodeRole.REPLICA
+                      ? node.role() + " " + (cluster.getRoleIndex(node) + 1)
+                      : node.role(),
                   node.host(),
                   node.ports().basePort(),
                   node.zone(),

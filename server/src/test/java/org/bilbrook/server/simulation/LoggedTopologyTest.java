@@ -6,10 +6,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.bilbrook.server.node.admin.CertificateAuthority;
+import org.bilbrook.server.node.admin.CertificateStore;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodePorts;
+import org.bilbrook.server.node.topology.MemberChanges;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.relay.TreeAgent.TreeStatus;
 import org.bilbrook.server.setup.LocalTopology;
@@ -19,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LoggedTopologyTest {
   private ScriptedRun run;
+  private MemberChanges changes;
+  private int nextPort = 1000;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
@@ -27,6 +36,7 @@ class LoggedTopologyTest {
             ClusterTemplate.create(directory, LocalTopology.createDefault().withRootRelays(3)),
             1,
             RunLimits.DEFAULTS);
+    changes = new MemberChanges(run.cluster.config);
   }
 
   @Test
@@ -96,6 +106,119 @@ class LoggedTopologyTest {
     assertFalse(misplaced.getNow(true));
     assertEquals(expected, getTopology(run.findLeader()));
     run.assertTrading();
+  }
+
+  @Test
+  void replacesEveryIngressAndEdgeRelayWithoutRefusalOrLateBatch() throws IOException {
+    long startNs = run.simulation.getTimeNs();
+    for (String name : List.of("ingress-1", "ingress-2", "relay-1", "relay-2")) {
+      ServiceHost added = addService(name + "b", findService(name).config);
+      assertEquals(List.of(), added.getContext().findUnmetConditions());
+      commitChange(it -> changes.drainMember(it, name));
+      runWithoutPause(3000);
+      removeService(name);
+      findService(name).crash();
+    }
+
+    assertTrue(run.cluster.checker.getLastDegradationTimeNs() < startNs);
+    run.assertTrading();
+    // Every remaining replica has the first cluster file.
+    Topology expected = getTopology(run.findLeader());
+    run.findLeader().crash();
+    assertTrue(run.awaitTrading(5000));
+    assertEquals(expected.members(), getTopology(run.findLeader()).members());
+    run.assertPromisesKept();
+  }
+
+  @Test
+  void replacesForwardingEdgeWithoutPause(@TempDir Path directory) throws IOException {
+    LocalTopology topology =
+        LocalTopology.createDefault()
+            .withRelays(6, 2)
+            .withSetting("release.edge_forwarding", "true");
+    run = new ScriptedRun(ClusterTemplate.create(directory, topology), 1, RunLimits.DEFAULTS);
+    changes = new MemberChanges(run.cluster.config);
+
+    ServiceHost added = addService("relay-7", findService("relay-1").config);
+    commitChange(it -> changes.drainMember(it, "relay-1"));
+    runWithoutPause(3000);
+    removeService("relay-1");
+    findService("relay-1").crash();
+    runWithoutPause(1000);
+
+    assertEquals(List.of(), added.getContext().findUnmetConditions());
+    run.assertTrading();
+    run.assertPromisesKept();
+  }
+
+  @Test
+  void disconnectsRemovedRelayThatKeepsRunning() {
+    ServiceHost root =
+        findService(getTopology(run.findLeader()).findMember("relay-1").parents().getFirst());
+    assertEquals(2, getChildCount(root));
+
+    findService("relay-1").expectedFailures = new HashSet<>();
+    var result = submitChange(it -> changes.removeMember(it, "relay-1"));
+    run.runForMs(500);
+
+    assertTrue(result.getNow(false));
+    assertEquals(1, getChildCount(root));
+    long nowNs = run.findLeader().monotonicClock.nanoTime();
+    assertTrue(
+        run.findLeader().getContext().getPeerTable().getDelayNs("relay-1", nowNs) > 300_000_000);
+  }
+
+  /** Adds and starts a node like {@code template}, whose file alone lists it. */
+  private ServiceHost addService(String name, NodeConfig template) throws IOException {
+    nextPort += 100;
+    var node =
+        new NodeConfig(
+            name,
+            template.role(),
+            template.host(),
+            template.host(),
+            new NodePorts(nextPort),
+            template.zone(),
+            template.threadCount(),
+            template.parents(),
+            Path.of(name));
+    commitChange(it -> changes.addMember(it, node));
+    ClusterConfig file = run.findLeader().getContext().getTopology().getCluster();
+    var host = new ServiceHost(run.cluster, file.getNode(name), 500_000);
+    host.file = file;
+    new CertificateAuthority(new CertificateStore(host.file)).issueCertificate(name);
+    host.start();
+    run.cluster.services.add(host);
+    run.cluster.hosts.add(host);
+    runWithoutPause(3000);
+    return host;
+  }
+
+  private void removeService(String name) {
+    findService(name).expectedFailures = new HashSet<>();
+    commitChange(it -> changes.removeMember(it, name));
+    runWithoutPause(500);
+    assertEquals(
+        Set.of(name + " has been removed from the cluster"), findService(name).expectedFailures);
+  }
+
+  private void commitChange(UnaryOperator<Topology> update) {
+    CompletableFuture<Boolean> result = submitChange(update);
+    runWithoutPause(100);
+    assertTrue(result.getNow(false));
+  }
+
+  /** Requires an acknowledgement, and a batch for each participant, every 100 ms. */
+  private void runWithoutPause(long durationMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      long startNs = run.simulation.getTimeNs();
+      run.runForMs(100);
+      assertTrue(
+          run.cluster.gateways.stream().anyMatch(it -> it.getLastAcknowledgedTrueTimeNs() > startNs)
+              && run.cluster.participants.stream()
+                  .allMatch(it -> it.getLastOnTimeTrueTimeNs() > startNs),
+          run.cluster::describeState);
+    }
   }
 
   private CompletableFuture<Boolean> submitChange(UnaryOperator<Topology> update) {

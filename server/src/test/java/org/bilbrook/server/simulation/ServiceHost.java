@@ -1,9 +1,11 @@
 package org.bilbrook.server.simulation;
 
 import java.util.Random;
+import java.util.Set;
 import org.bilbrook.server.ingress.IngressService;
 import org.bilbrook.server.node.ControlService;
 import org.bilbrook.server.node.TopologyService;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.MarketClock;
@@ -18,12 +20,19 @@ class ServiceHost extends SimulatedHost {
   /** The data directory of an ingress or a relay. */
   final MemoryDisk dataDisk = new MemoryDisk(new Random(0), () -> 0);
 
+  /** This host's copy of the cluster file. */
+  ClusterConfig file;
+
+  /** If not null, gets the reasons for which the process would exit, and it keeps running. */
+  Set<String> expectedFailures;
+
   private final long maxClockErrorNs;
   private SimulatedNodeContext context;
 
   ServiceHost(SimulatedCluster cluster, NodeConfig config, long maxClockErrorNs) {
     super(cluster, config.name());
     this.config = config;
+    file = cluster.config;
     this.maxClockErrorNs = maxClockErrorNs;
   }
 

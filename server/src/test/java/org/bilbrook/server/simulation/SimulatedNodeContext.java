@@ -55,7 +55,7 @@ final class SimulatedNodeContext implements NodeContext {
   /** Starts market time. */
   SimulatedNodeContext(ServiceHost host) {
     this.host = host;
-    topology = new LiveTopology(host.cluster.config);
+    topology = new LiveTopology(host.file);
     topology.setIdentityUnchecked(true);
     marketClock = TimeService.start(this, host::getRealTimeNs, HostClock.UNKNOWN_KERNEL);
   }
@@ -81,7 +81,7 @@ final class SimulatedNodeContext implements NodeContext {
 
   @Override
   public ClusterConfig getCluster() {
-    return host.cluster.config;
+    return host.file;
   }
 
   @Override
@@ -213,7 +213,10 @@ final class SimulatedNodeContext implements NodeContext {
 
   @Override
   public void failNode(String component, Throwable cause) {
-    throw new AssertionError(component + " of " + host + " failed", cause);
+    if (host.expectedFailures == null) {
+      throw new AssertionError(component + " of " + host + " failed", cause);
+    }
+    host.expectedFailures.add(cause.getMessage());
   }
 
   /** A simulated process only ever ends by a crash. */

@@ -36,6 +36,9 @@ public final class AdminAcceptor implements Acceptor {
       RegistryPublisher registryPublisher, TopologyPublisher topologyPublisher) {
     var codec = new AdminCodec();
     return (connection, buffer, offset, length, receiveTimeNs) -> {
+      if (!topologyPublisher.admitConnection(connection)) {
+        return;
+      }
       ConnectionHandler handler =
           codec.readHeader(buffer, offset, length) == NodeAnnouncementDecoder.TEMPLATE_ID
               ? topologyPublisher

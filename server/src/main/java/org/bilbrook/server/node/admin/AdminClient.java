@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
   private static final long POLL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(15);
   private static final long RETRY_DELAY_MS = 20;
 
   /**
@@ -106,6 +107,22 @@ public final class AdminClient implements AutoCloseable {
         throw new IOException("the cluster has no leader: " + reasons);
       }
       awaitRetry();
+    }
+  }
+
+  /** Runs an idempotent {@code command} on the leader, and repeats it across a leader change. */
+  public JsonNode callLeader(String command, Map<String, String> arguments, Duration replyTimeout)
+      throws IOException {
+    long deadlineNs = System.nanoTime() + LEADER_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return callNode(findLeader(LEADER_TIMEOUT), command, arguments, replyTimeout);
+      } catch (IOException e) {
+        if (System.nanoTime() - deadlineNs >= 0) {
+          throw new IOException("the change is not confirmed: " + e.getMessage(), e);
+        }
+        awaitRetry();
+      }
     }
   }
 

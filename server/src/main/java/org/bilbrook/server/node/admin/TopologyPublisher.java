@@ -17,6 +17,7 @@ import org.bilbrook.server.node.topology.IdentityTable.Conflict;
 import org.bilbrook.server.node.topology.IdentityTable.Verdict;
 import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.topology.Location;
+import org.bilbrook.server.node.topology.MemberConnections;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.node.topology.TopologyCodec;
 import org.bilbrook.server.node.topology.TopologyReconciler;
@@ -54,6 +55,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
   private final Announcement ownAnnouncement;
   private final AdminCodec codec = new AdminCodec();
   private final IdentityTable identities = new IdentityTable();
+  private final MemberConnections nodeConnections = new MemberConnections();
   private final Map<Connection, Subscriber> subscribers = new LinkedHashMap<>();
   private CompletableFuture<Boolean> reconciliation = CompletableFuture.completedFuture(true);
   private Topology publishedTopology = Topology.EMPTY;
@@ -80,6 +82,11 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     return conflicts;
   }
 
+  /** Returns whether the peer is a member. Its connection is closed once it is none. */
+  boolean admitConnection(Connection connection) {
+    return nodeConnections.admitConnection(connection, topology.get());
+  }
+
   @Override
   public int doWork() {
     long nowNs = clock.nanoTime();
@@ -92,6 +99,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     if (isProbeDue || publishedTopology.version() != topology.get().version()) {
       publishedTopology = topology.get();
       subscribers.forEach(this::sendTopology);
+      nodeConnections.closeRemoved(publishedTopology);
     }
     if (!store.isLeader()) {
       isReconciliationDue = true;
@@ -146,7 +154,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
                 it -> TopologyReconciler.reconcileTopology(it, topology.getFile(), announcements));
       }
     } catch (IllegalArgumentException e) {
-      LOG.warn("The cluster file conflicts with the logged topology: {}", e.getMessage());
+      LOG.warn("An announcement conflicts with the logged topology: {}", e.getMessage());
     }
   }
 

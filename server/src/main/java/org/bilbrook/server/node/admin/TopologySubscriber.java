@@ -178,6 +178,10 @@ public final class TopologySubscriber implements Agent {
     void offerTopology() {
       if (registry.get().permitsEpoch(epoch)) {
         topology.adoptTopology(epoch, offeredTopology);
+        if (offeredTopology.removedNames().contains(ownName)
+            && topology.get().findMember(ownName) == null) {
+          refusalHandler.accept(ownName + " has been removed from the cluster");
+        }
       }
     }
 

@@ -17,6 +17,9 @@ public final class ClusterConfig {
   /** Largest number of workers of one node. */
   public static final int MAX_THREAD_COUNT = 64;
 
+  /** Largest number of stripes of a batch, without the parity. */
+  public static final int MAX_DATA_STRIPE_COUNT = 8;
+
   private final TomlTable root;
   private final Path file;
   private final String name;
@@ -111,6 +114,17 @@ public final class ClusterConfig {
     return getNodes(NodeRole.RELAY).stream()
         .filter(relay -> nodes.stream().noneMatch(node -> node.parents().contains(relay.name())))
         .toList();
+  }
+
+  /** Returns one less than the fewest parents of an edge relay, but at least 1. */
+  public int computeDataStripeCount() {
+    int minParentCount =
+        getEdgeRelays().stream()
+            .mapToInt(edge -> edge.parents().size())
+            .filter(count -> count > 0)
+            .min()
+            .orElse(0);
+    return Math.clamp(minParentCount - 1L, 1, MAX_DATA_STRIPE_COUNT);
   }
 
   /** Returns all ingress workers in the order of preference of gateway {@code gatewayId}. */

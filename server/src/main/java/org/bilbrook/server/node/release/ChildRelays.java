@@ -42,6 +42,7 @@ public final class ChildRelays {
   private final StripeRing ring;
   private final Consumer<RelayReportDecoder> onReport;
   private final TicketAcceptor tickets;
+  private final Runnable removalCheck;
   private final FeedCodec codec = new FeedCodec();
   private final RelayReportDecoder reportDecoder = new RelayReportDecoder();
   private final List<Child> children = new ArrayList<>();
@@ -58,7 +59,7 @@ public final class ChildRelays {
     int ringBytes = MAX_RING_BYTES / (isEdge ? ForwardingTree.STRIPE_COUNT : 1);
     ring = new StripeRing((int) Math.min(ringBytes, node.settings().spoolBytes() / 2));
     tickets = new TicketAcceptor(node, dataPort);
-    node.listenForRelays(keyPort, Child::new);
+    removalCheck = node.listenForRelays(keyPort, Child::new);
   }
 
   /** Writes the first {@code length} bytes of {@code message} to every child now. */
@@ -142,6 +143,7 @@ public final class ChildRelays {
       child.subscribers.forEach(it -> it.sendKeepalive(codec.getSendBuffer(), length));
     }
     tickets.closeExpired(nowNs);
+    removalCheck.run();
     subscriberNames =
         children.stream()
             .filter(child -> child.hasSentPosition && child.subscribers.size() >= child.ticketCount)

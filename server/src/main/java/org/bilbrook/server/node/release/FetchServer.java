@@ -62,6 +62,7 @@ public final class FetchServer implements Agent {
   private final TreeNode node;
   private final BatchSource source;
   private final ByteRateLimit rateLimit;
+  private final Runnable removalCheck;
   private final FeedCodec codec = new FeedCodec();
   private final ArrayDeque<Requester> gapRequesters = new ArrayDeque<>();
   private final ArrayDeque<Requester> historyRequesters = new ArrayDeque<>();
@@ -72,7 +73,7 @@ public final class FetchServer implements Agent {
     this.source = source;
     rateLimit =
         new ByteRateLimit(node.settings().historyRateBytes(), BURST_NS, node.getMonotonicTimeNs());
-    node.listenForRelays(port, Requester::new);
+    removalCheck = node.listenForRelays(port, Requester::new);
   }
 
   /** Call it before the first {@link #doWork}. */
@@ -82,6 +83,7 @@ public final class FetchServer implements Agent {
 
   @Override
   public int doWork() {
+    removalCheck.run();
     if (!rateLimit.hasAllowance(node.getMonotonicTimeNs())) {
       return 0;
     }

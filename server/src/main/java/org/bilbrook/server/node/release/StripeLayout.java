@@ -17,7 +17,7 @@ import org.bilbrook.server.node.topology.Topology;
  * With {@code edge_forwarding}, they follow from the {@link ForwardingTree}.
  */
 public final class StripeLayout {
-  public static final int MAX_DATA_STRIPE_COUNT = 8;
+  public static final int MAX_DATA_STRIPE_COUNT = ClusterConfig.MAX_DATA_STRIPE_COUNT;
 
   private final ClusterConfig cluster;
   private final List<NodeConfig> relays;
@@ -29,17 +29,9 @@ public final class StripeLayout {
     this.cluster = cluster;
     relays = cluster.getNodes(NodeRole.RELAY);
     edges = cluster.getEdgeRelays();
-    int minParentCount =
-        edges.stream()
-            .mapToInt(edge -> edge.parents().size())
-            .filter(count -> count > 0)
-            .min()
-            .orElse(0);
     hasEdgeForwarding = cluster.getSettings(ReleaseSettings.DEFAULTS).edgeForwarding();
     dataStripeCount =
-        hasEdgeForwarding
-            ? ForwardingTree.STRIPE_COUNT - 1
-            : Math.clamp(minParentCount - 1L, 1, MAX_DATA_STRIPE_COUNT);
+        hasEdgeForwarding ? ForwardingTree.STRIPE_COUNT - 1 : cluster.computeDataStripeCount();
   }
 
   public int getDataStripeCount() {

@@ -7,6 +7,7 @@ import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.node.topology.MemberConnections;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
@@ -67,16 +68,24 @@ public record TreeNode(
     return network.getClock().nanoTime();
   }
 
-  /** Listens for peers whose certificate is a relay's; other nodes have the same issuer. */
-  void listenForRelays(int port, Acceptor acceptor) {
+  /**
+   * Listens for peers whose certificate is a relay's; other nodes have the same issuer.
+   *
+   * @return the task that closes the connections of removed relays, for the caller to poll
+   */
+  Runnable listenForRelays(int port, Acceptor acceptor) {
+    var connections = new MemberConnections();
     network.listen(
         config.getBindAddress(port),
         Security.forMutualServer(tlsMaterial),
         connection -> {
           if (!topology.get().hasMember(connection.getPeerName(), NodeRole.RELAY)) {
             connection.close(connection.getPeerName() + " is not a relay of this cluster");
+          } else {
+            connections.admitConnection(connection, topology.get());
           }
           return acceptor.accept(connection);
         });
+    return () -> connections.closeRemoved(topology.get());
   }
 }

@@ -152,11 +152,15 @@ final class PeerLink implements ConnectionHandler {
         && nowNs - receiveTimeNs <= STALE_NS;
   }
 
+  void closeConnection(String reason) {
+    if (connection != null) {
+      connection.close(reason);
+    }
+  }
+
   @Override
   public void onConnected(Connection newConnection) {
-    if (connection != null) {
-      connection.close("the peer has reconnected");
-    }
+    closeConnection("the peer has reconnected");
     connection = newConnection;
     connection.setMaxMessageLength(MAX_MESSAGE_LENGTH);
     connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);

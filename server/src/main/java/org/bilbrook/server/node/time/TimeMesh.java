@@ -3,7 +3,7 @@ package org.bilbrook.server.node.time;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.bilbrook.transport.Connection;
@@ -11,6 +11,7 @@ import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.ReconnectingLink;
 import org.bilbrook.transport.Security;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's links for market time. A replica is linked to every node. The other nodes form a ring,
@@ -23,12 +24,18 @@ public final class TimeMesh {
   /** A node and its time port. */
   public record Member(String name, InetSocketAddress address, Security security) {}
 
+  /** {@code connector} is null if the peer connects. */
+  private record Peer(PeerLink link, @Nullable ReconnectingLink connector) {}
+
+  private final Network network;
+  private final HostClock host;
   private final PeerTable peerTable;
-  private final int ownIndex;
+  private final String ownName;
   private final int replicaCount;
   private final List<PeerLink> links = new ArrayList<>();
   private final List<ReconnectingLink> connectors = new ArrayList<>();
-  private final Map<String, PeerLink> acceptedLinkByName = new HashMap<>();
+  private Map<String, Peer> peersByName = Map.of();
+  private int ownIndex;
 
   /**
    * Creates the links of {@code members.get(ownIndex)}.
@@ -42,9 +49,26 @@ public final class TimeMesh {
       List<Member> members,
       int replicaCount,
       int ownIndex) {
+    this.network = network;
+    this.host = host;
     this.peerTable = peerTable;
-    this.ownIndex = ownIndex;
     this.replicaCount = replicaCount;
+    ownName = members.get(ownIndex).name();
+    setMembers(members);
+  }
+
+  /**
+   * Keeps each link that {@code members} also gives this node. The replicas must be unchanged, and
+   * a list without this node is ignored.
+   */
+  public void setMembers(List<Member> members) {
+    int newOwnIndex = members.stream().map(Member::name).toList().indexOf(ownName);
+    if (newOwnIndex < 0) {
+      return;
+    }
+    ownIndex = newOwnIndex;
+    Map<String, Peer> previousPeers = new LinkedHashMap<>(peersByName);
+    peersByName = new LinkedHashMap<>();
     for (int index = 0; index < members.size(); index++) {
       int distance = Math.abs(index - ownIndex);
       boolean isPeer =
@@ -53,26 +77,47 @@ public final class TimeMesh {
       if (index == ownIndex || !isPeer) {
         continue;
       }
-      Member peer = members.get(index);
-      var link = new PeerLink(index, peer.name(), host, peerTable);
-      links.add(link);
-      if (index < ownIndex) {
-        connectors.add(new ReconnectingLink(network, peer.address(), peer.security(), link));
-        connectors.getLast().setIdleTimeoutNs(IDLE_TIMEOUT_NS);
+      String name = members.get(index).name();
+      Peer peer = previousPeers.get(name);
+      if (peer != null && (peer.connector != null) == (index < ownIndex)) {
+        previousPeers.remove(name);
       } else {
-        acceptedLinkByName.put(peer.name(), link);
+        peer = createPeer(index, members.get(index));
       }
+      peersByName.put(name, peer);
     }
+    previousPeers.values().forEach(this::closePeer);
   }
 
   /** The acceptor of this node's time port. */
   public ConnectionHandler acceptPeer(Connection connection) {
-    PeerLink link = acceptedLinkByName.get(connection.getPeerName());
-    if (link != null) {
-      return link;
+    Peer peer = peersByName.get(connection.getPeerName());
+    if (peer != null && peer.connector == null) {
+      return peer.link;
     }
-    connection.close(connection.getPeerName() + " is not a time peer in this node's cluster file");
+    connection.close(connection.getPeerName() + " is not a time peer in this node's topology");
     return (_, _, _, _, _) -> {};
+  }
+
+  private Peer createPeer(int index, Member member) {
+    var link = new PeerLink(index, member.name(), host, peerTable);
+    links.add(link);
+    if (index > ownIndex) {
+      return new Peer(link, null);
+    }
+    var connector = new ReconnectingLink(network, member.address(), member.security(), link);
+    connector.setIdleTimeoutNs(IDLE_TIMEOUT_NS);
+    connectors.add(connector);
+    return new Peer(link, connector);
+  }
+
+  private void closePeer(Peer peer) {
+    links.remove(peer.link);
+    peer.link.closeConnection("the topology has changed");
+    if (peer.connector != null) {
+      connectors.remove(peer.connector);
+      peer.connector.close();
+    }
   }
 
   PeerTable getPeerTable() {

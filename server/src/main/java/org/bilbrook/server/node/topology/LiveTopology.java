@@ -3,14 +3,17 @@ package org.bilbrook.server.node.topology;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.transport.HostResolver;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +32,16 @@ public final class LiveTopology implements Supplier<Topology> {
 
   private final ClusterConfig file;
   private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
+
+  /** Each entry that a node has had, because a link keeps the address that it was created with. */
+  private final Set<NodeConfig> knownNodes = new CopyOnWriteArraySet<>();
+
   private volatile State state;
   private volatile boolean isIdentityUnchecked;
 
   public LiveTopology(ClusterConfig file) {
     this.file = file;
+    knownNodes.addAll(file.getNodes());
     state = new State(0, Topology.fromCluster(file), file);
   }
 
@@ -49,12 +57,12 @@ public final class LiveTopology implements Supplier<Topology> {
 
   /** Returns the text of an {@code Endpoints} message for the gateway {@code gatewayId}. */
   public String formatIngressEndpoints(int gatewayId) {
-    return formatEndpoints(getCluster().getIngressEndpoints(gatewayId));
+    return formatEndpoints(selectServers(NodeRole.INGRESS).getIngressEndpoints(gatewayId));
   }
 
   /** Returns the text of an {@code Endpoints} message for a participant of {@code firmId}. */
   public String formatRelayEndpoints(int firmId) {
-    return formatEndpoints(getCluster().getRelayEndpoints(firmId));
+    return formatEndpoints(selectServers(NodeRole.RELAY).getRelayEndpoints(firmId));
   }
 
   public State getState() {
@@ -88,7 +96,9 @@ public final class LiveTopology implements Supplier<Topology> {
   public synchronized void adoptTopology(long epoch, Topology topology) {
     if (topology.version() > 0
         && (epoch != state.epoch || topology.version() > state.topology.version())) {
-      state = new State(epoch, topology, topology.applyTo(file));
+      ClusterConfig cluster = topology.applyTo(file);
+      knownNodes.addAll(cluster.getNodes());
+      state = new State(epoch, topology, cluster);
     }
   }
 
@@ -104,25 +114,37 @@ public final class LiveTopology implements Supplier<Topology> {
   }
 
   /**
-   * Returns the current address of the port that the cluster file has at {@code address}. Every
-   * second attempt uses the file, which is right after the whole cluster has moved.
+   * Returns the current address of the port that the peer once had at {@code address}. Every second
+   * attempt uses {@code address}, as the cluster file is right after the whole cluster has moved.
    */
   public InetSocketAddress locatePeer(
       String peerName, InetSocketAddress address, int failureCount) {
-    NodeConfig listed = file.findNode(peerName);
     Member member = get().findMember(peerName);
-    if (listed == null || member == null || failureCount % 2 == 1) {
+    if (member == null || failureCount % 2 == 1) {
       return address;
     }
-    int portOffset = address.getPort() - listed.ports().basePort();
-    boolean isListedAddress =
-        portOffset >= 0
-            && portOffset < listed.getPortCount()
-            && address.equals(listed.getAddress(address.getPort()));
-    Location location = member.location();
-    return isListedAddress
-        ? HostResolver.createAddress(location.host(), location.basePort() + portOffset)
-        : address;
+    for (NodeConfig known : knownNodes) {
+      int portOffset = address.getPort() - known.ports().basePort();
+      if (known.name().equals(peerName)
+          && portOffset >= 0
+          && portOffset < known.getPortCount()
+          && address.equals(known.getAddress(address.getPort()))) {
+        Location location = member.location();
+        return HostResolver.createAddress(location.host(), location.basePort() + portOffset);
+      }
+    }
+    return address;
+  }
+
+  /** Returns a view with the active servers of {@code role}, or with all if none is active. */
+  private ClusterConfig selectServers(NodeRole role) {
+    List<Member> servers = get().listServers(role);
+    boolean isAnyActive = servers.stream().anyMatch(Member::isActive);
+    return file.withNodes(
+        servers.stream()
+            .filter(it -> it.isActive() || !isAnyActive)
+            .map(it -> it.toConfig(file))
+            .toList());
   }
 
   private static String formatEndpoints(List<Endpoint> endpoints) {

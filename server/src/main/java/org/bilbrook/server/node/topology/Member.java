@@ -1,6 +1,8 @@
 package org.bilbrook.server.node.topology;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
+import java.util.Locale;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
@@ -24,12 +26,22 @@ public record Member(
     List<String> parents,
     List<String> configuredParents,
     boolean isDrained,
-    int childLimit) {
+    int childLimit,
+    State state) {
   /** The {@code childLimit} of a relay that is not known to be slow. */
   public static final int UNLIMITED = Short.MAX_VALUE;
 
   /** The {@code childLimit} of a relay that has stopped reporting. */
   public static final int FAILED = -1;
+
+  /** Clients are given only the endpoints of active members. */
+  public enum State {
+    /** Added, but never started. */
+    JOINING,
+    ACTIVE,
+    /** An operator has begun its removal. */
+    LEAVING
+  }
 
   /** Copies the lists. */
   public Member {
@@ -47,7 +59,8 @@ public record Member(
         node.parents(),
         node.parents(),
         false,
-        UNLIMITED);
+        UNLIMITED,
+        State.ACTIVE);
   }
 
   /** Returns this member as an entry of {@code file}, from which it takes the host's own values. */
@@ -73,25 +86,36 @@ public record Member(
 
   public Member withLocation(Location newLocation) {
     return new Member(
-        id, name, role, newLocation, parents, configuredParents, isDrained, childLimit);
+        id, name, role, newLocation, parents, configuredParents, isDrained, childLimit, state);
   }
 
   public Member withParents(List<String> newParents) {
     return new Member(
-        id, name, role, location, newParents, configuredParents, isDrained, childLimit);
+        id, name, role, location, newParents, configuredParents, isDrained, childLimit, state);
   }
 
   public Member withDrained(boolean isNowDrained) {
     return new Member(
-        id, name, role, location, parents, configuredParents, isNowDrained, childLimit);
+        id, name, role, location, parents, configuredParents, isNowDrained, childLimit, state);
   }
 
   public Member withChildLimit(int newLimit) {
-    return new Member(id, name, role, location, parents, configuredParents, isDrained, newLimit);
+    return new Member(
+        id, name, role, location, parents, configuredParents, isDrained, newLimit, state);
+  }
+
+  public Member withState(State newState) {
+    return new Member(
+        id, name, role, location, parents, configuredParents, isDrained, childLimit, newState);
+  }
+
+  @JsonIgnore
+  public boolean isActive() {
+    return state == State.ACTIVE;
   }
 
   public String describeState() {
-    return "%s (%s %d at %s, zone %s, parents %s%s%s)"
+    return "%s (%s %d at %s, zone %s, parents %s%s%s%s)"
         .formatted(
             name,
             role,
@@ -100,10 +124,12 @@ public record Member(
             location.zone(),
             parents,
             isDrained ? ", drained" : "",
-            childLimit == UNLIMITED ? "" : ", at most " + Math.max(0, childLimit) + " children");
+            childLimit == UNLIMITED ? "" : ", at most " + Math.max(0, childLimit) + " children",
+            isActive() ? "" : ", " + state.name().toLowerCase(Locale.ROOT));
   }
 
   Member withConfiguredParents(List<String> newParents) {
-    return new Member(id, name, role, location, newParents, newParents, isDrained, childLimit);
+    return new Member(
+        id, name, role, location, newParents, newParents, isDrained, childLimit, state);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bilbrook.core.health.PlacementAction;
 import org.bilbrook.core.health.PlacementHistory;
 import org.bilbrook.server.node.config.ClusterConfig;
@@ -23,15 +24,22 @@ import org.jspecify.annotations.Nullable;
  *     the log
  * @param members in the order in which they joined
  * @param nextIds for each role, the id of the next node that joins
+ * @param removedNames of former members, whose certificates may still exist
  */
 public record Topology(
-    long version, List<Member> members, Map<NodeRole, Integer> nextIds, PlacementHistory history) {
-  public static final Topology EMPTY = new Topology(0, List.of(), Map.of(), PlacementHistory.EMPTY);
+    long version,
+    List<Member> members,
+    Map<NodeRole, Integer> nextIds,
+    PlacementHistory history,
+    List<String> removedNames) {
+  public static final Topology EMPTY =
+      new Topology(0, List.of(), Map.of(), PlacementHistory.EMPTY, List.of());
 
   /** Checks that the names are unique, and that the relays' parents form no cycle. */
   public Topology {
     members = List.copyOf(members);
     nextIds = Map.copyOf(nextIds);
+    removedNames = List.copyOf(removedNames);
     Set<String> names = new HashSet<>();
     for (Member member : members) {
       if (!names.add(member.name())) {
@@ -59,6 +67,13 @@ public record Topology(
     return members.stream().filter(member -> member.role() == role).toList();
   }
 
+  /** Returns the members with {@code role} that are no relay's parent, and so serve clients. */
+  public List<Member> listServers(NodeRole role) {
+    return getMembers(role).stream()
+        .filter(server -> members.stream().noneMatch(it -> it.parents().contains(server.name())))
+        .toList();
+  }
+
   public boolean hasMember(@Nullable String name, NodeRole role) {
     Member member = name == null ? null : findMember(name);
     return member != null && member.role() == role;
@@ -72,7 +87,7 @@ public record Topology(
     for (NodeConfig node : nodes) {
       newMembers.add(Member.fromConfig(newIds.merge(node.role(), 1, Integer::sum) - 1, node));
     }
-    return new Topology(version, newMembers, newIds, history);
+    return new Topology(version, newMembers, newIds, history, removedNames);
   }
 
   /** Removes the nodes with {@code names}. No later node gets their ids. */
@@ -81,7 +96,8 @@ public record Topology(
         version,
         members.stream().filter(it -> !names.contains(it.name())).toList(),
         nextIds,
-        history);
+        history,
+        Stream.concat(removedNames.stream(), names.stream().sorted()).distinct().toList());
   }
 
   /** Applies {@code update} to the node {@code name}, if it is a member. */
@@ -91,7 +107,7 @@ public record Topology(
 
   /** Applies {@code update} to all nodes, and validates only the result. */
   public Topology updateMembers(UnaryOperator<Member> update) {
-    return new Topology(version, members.stream().map(update).toList(), nextIds, history);
+    return withMembers(members.stream().map(update).toList());
   }
 
   /** Records {@code action}, and sets the drain state of its node. */
@@ -99,7 +115,7 @@ public record Topology(
     Topology updated =
         updateMember(
             action.name(), it -> it.withDrained(action.kind() == PlacementAction.Kind.DRAIN));
-    return new Topology(version, updated.members, nextIds, history.addAction(action));
+    return new Topology(version, updated.members, nextIds, history.addAction(action), removedNames);
   }
 
   public Set<String> findDrainedNames() {
@@ -112,7 +128,11 @@ public record Topology(
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, members, nextIds, history);
+    return new Topology(newVersion, members, nextIds, history, removedNames);
+  }
+
+  Topology withMembers(List<Member> newMembers) {
+    return new Topology(version, newMembers, nextIds, history, removedNames);
   }
 
   /** Returns {@code file} with these members as its nodes. */

@@ -30,6 +30,9 @@ public final class TopologyCodec {
   private static final List<NodeGroup> GROUPS =
       List.of(NodeGroup.REPLICA, NodeGroup.INGRESS, NodeGroup.EDGE_RELAY);
 
+  private static final List<Member.State> STATES =
+      List.of(Member.State.ACTIVE, Member.State.JOINING, Member.State.LEAVING);
+
   private TopologyCodec() {}
 
   public static byte[] encodeTopology(Topology topology) {
@@ -49,6 +52,7 @@ public final class TopologyCodec {
           .threadCount(member.location().threadCount())
           .isDrained((short) (member.isDrained() ? 1 : 0))
           .childLimit((short) member.childLimit())
+          .state((short) STATES.indexOf(member.state()))
           .name(member.name())
           .host(member.location().host())
           .zone(member.location().zone())
@@ -68,6 +72,8 @@ public final class TopologyCodec {
           .causeMask(action.causeMask())
           .name(action.name());
     }
+    var removed = encoder.removedCount(topology.removedNames().size());
+    topology.removedNames().forEach(name -> removed.next().name(name));
     return Arrays.copyOf(buffer.byteArray(), encoder.limit());
   }
 
@@ -103,8 +109,10 @@ public final class TopologyCodec {
                 entry.rate(),
                 entry.causeMask()));
       }
+      List<String> removedNames = new ArrayList<>();
+      decoder.removed().forEach(entry -> removedNames.add(entry.name()));
       return new Topology(
-          decoder.topologyVersion(), members, nextIds, new PlacementHistory(actions));
+          decoder.topologyVersion(), members, nextIds, new PlacementHistory(actions), removedNames);
     } catch (IndexOutOfBoundsException | NegativeArraySizeException | IllegalArgumentException e) {
       throw new FormatException("the topology is malformed: " + e.getMessage());
     }
@@ -125,6 +133,7 @@ public final class TopologyCodec {
         splitNames(entry.parents()),
         splitNames(entry.configuredParents()),
         entry.isDrained() != 0,
-        entry.childLimit());
+        entry.childLimit(),
+        STATES.get(entry.state()));
   }
 }

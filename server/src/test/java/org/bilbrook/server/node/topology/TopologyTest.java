@@ -1,31 +1,38 @@
 package org.bilbrook.server.node.topology;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.bilbrook.core.health.NodeGroup;
 import org.bilbrook.core.health.PlacementAction;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 class TopologyTest {
   private static final ClusterConfig FILE = createFile("a", "b");
   private static final Topology TOPOLOGY = Topology.fromCluster(FILE).withVersion(1);
   private static final Location NEW_LOCATION = new Location("10.0.1.1", 8000, "west", 2);
+  private static final MemberChanges CHANGES = new MemberChanges(FILE);
 
   @Test
   void keepsIdsWhenIngressLeavesAndNeverReusesOne() {
-    Topology reduced = TopologyReconciler.reconcileTopology(TOPOLOGY, createFile("b"), Map.of());
-    Topology extended =
-        TopologyReconciler.reconcileTopology(reduced, createFile("c", "b"), Map.of());
+    Topology reduced = CHANGES.removeMember(TOPOLOGY, "a");
+    Topology extended = CHANGES.addMember(reduced, createFile("c").getNode("c"));
 
     assertEquals(
         List.of("b 1", "c 2"),
@@ -35,14 +42,85 @@ class TopologyTest {
   }
 
   @Test
-  void replacesRenamedParentEvenWhileItRuns() {
-    var announcements = Map.of("root", Announcement.fromConfig(1, FILE.getNode("root")));
-    ClusterConfig renamed = parseFile(formatFile("a", "b").replace("root", "root2"));
+  void ignoresIngressesAndRelaysOfOutdatedLeaderFile() {
+    Topology changed =
+        CHANGES.exchangeMember(CHANGES.removeMember(TOPOLOGY, "a"), "root", createRelay("root2"));
+    var announcements =
+        Map.of(
+            "root", Announcement.fromConfig(1, FILE.getNode("root")),
+            "edge", Announcement.fromConfig(2, FILE.getNode("edge")));
 
-    Topology topology = TopologyReconciler.reconcileTopology(TOPOLOGY, renamed, announcements);
+    assertEquals(changed, TopologyReconciler.reconcileTopology(changed, FILE, announcements));
+    assertNull(changed.findMember("root"));
+    assertEquals(List.of("root2"), changed.findMember("edge").parents());
+    assertEquals(
+        List.of("root2", "edge"),
+        changed.getMembers(NodeRole.RELAY).stream().map(Member::name).toList());
+  }
 
-    assertNull(topology.findMember("root"));
-    assertEquals(List.of("root2"), topology.findMember("edge").parents());
+  @Test
+  void listsEndpointsOnlyBetweenFirstStartAndRemoval() {
+    NodeConfig node = createFile("c").getNode("c");
+    Topology joining = CHANGES.addMember(TOPOLOGY, node);
+    Topology active =
+        TopologyReconciler.reconcileTopology(
+            joining, FILE, Map.of("c", Announcement.fromConfig(1, node)));
+    Topology leaving = CHANGES.drainMember(active, "c");
+
+    assertEquals(List.of("a", "b"), listEndpointNames(joining));
+    assertEquals(List.of("a", "b", "c"), listEndpointNames(active));
+    assertEquals(List.of("a", "b"), listEndpointNames(leaving));
+    assertEquals(active, CHANGES.addMember(leaving, node));
+  }
+
+  @Test
+  void repeatsEachChangeWithoutEffect() {
+    List<UnaryOperator<Topology>> updates =
+        List.of(
+            it -> CHANGES.addMember(it, createFile("c").getNode("c")),
+            it -> CHANGES.drainMember(it, "a"),
+            it -> CHANGES.removeMember(it, "a"),
+            it -> CHANGES.exchangeMember(it, "root", createRelay("root2")));
+    for (UnaryOperator<Topology> update : updates) {
+      Topology changed = update.apply(TOPOLOGY);
+      assertNotEquals(TOPOLOGY, changed);
+      assertEquals(changed, update.apply(changed));
+    }
+  }
+
+  @Test
+  void refusesChangeThatRunningNodesCannotFollow() {
+    Topology reduced = CHANGES.removeMember(TOPOLOGY, "a");
+    Topology joining = CHANGES.addMember(reduced, createFile("c").getNode("c"));
+    Topology striped =
+        TOPOLOGY
+            .addMembers(List.of(createRelay("root2"), createRelay("root3")))
+            .updateMember("edge", it -> it.withParents(List.of("root", "root2", "root3")));
+
+    assertRefusal("use a new name", () -> CHANGES.addMember(reduced, FILE.getNode("a")));
+    assertRefusal("last active ingress", () -> CHANGES.drainMember(joining, "b"));
+    assertRefusal("last active relay", () -> CHANGES.removeMember(TOPOLOGY, "edge"));
+    assertRefusal("only parent of edge", () -> CHANGES.removeMember(TOPOLOGY, "root"));
+    assertRefusal("is not a member", () -> CHANGES.removeMember(TOPOLOGY, "absent"));
+    assertRefusal("already has a (ingress", () -> CHANGES.addMember(TOPOLOGY, createRelay("a")));
+    assertRefusal("has role", () -> CHANGES.exchangeMember(TOPOLOGY, "a", createRelay("c")));
+    assertRefusal(
+        "cannot be a parent", () -> CHANGES.addMember(TOPOLOGY, createRelay("c", "edge")));
+    assertRefusal("1 data stripes instead of 2", () -> CHANGES.removeMember(striped, "root3"));
+    assertRefusal("set of replicas", () -> CHANGES.removeMember(TOPOLOGY, "r1"));
+  }
+
+  @Test
+  void locatesAddedNodeThatHasMoved() {
+    var live = new LiveTopology(FILE);
+    NodeConfig node = createFile("c").getNode("c");
+    Topology extended = CHANGES.addMember(TOPOLOGY, node);
+    live.adoptTopology(9, extended);
+    live.adoptTopology(
+        9, extended.updateMember("c", it -> it.withLocation(NEW_LOCATION)).withVersion(2));
+
+    assertEquals(
+        new InetSocketAddress("10.0.1.1", 8002), live.locatePeer("c", node.getAddress(7002), 0));
   }
 
   @Test
@@ -85,6 +163,8 @@ class TopologyTest {
   void decodesWhatItEncodesAndRefusesEveryTruncation() {
     Topology topology =
         TOPOLOGY
+            .removeMembers(Set.of("a"))
+            .updateMember("b", it -> it.withState(Member.State.LEAVING))
             .updateMember("edge", it -> it.withParents(List.of()))
             .applyAction(
                 new PlacementAction(
@@ -119,6 +199,30 @@ class TopologyTest {
     assertEquals(5, live.get().version());
     live.adoptTopology(3, TOPOLOGY.withVersion(4));
     assertEquals(4, live.get().version());
+  }
+
+  private static void assertRefusal(String expectedText, Executable change) {
+    String message = assertThrows(IllegalArgumentException.class, change).getMessage();
+    assertTrue(message.contains(expectedText), message);
+  }
+
+  private static List<String> listEndpointNames(Topology topology) {
+    var live = new LiveTopology(FILE);
+    live.adoptTopology(1, topology);
+    return live.formatIngressEndpoints(0).lines().map(it -> it.split(" ", -1)[0]).sorted().toList();
+  }
+
+  private static NodeConfig createRelay(String name, String... parents) {
+    return new NodeConfig(
+        name,
+        NodeRole.RELAY,
+        name,
+        name,
+        new NodePorts(7000),
+        "z",
+        1,
+        List.of(parents),
+        Path.of(name));
   }
 
   private static ClusterConfig createFile(String... ingressNames) {

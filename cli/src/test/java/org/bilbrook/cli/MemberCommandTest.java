@@ -1,0 +1,138 @@
+package org.bilbrook.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.CloseHelper;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.local.LocalCluster;
+import org.bilbrook.server.node.admin.FirmSpec;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows "Adding and removing nodes" in docs/operations/maintenance.md on real processes. */
+@Timeout(400)
+class MemberCommandTest {
+  private final PortAllocator ports = new PortAllocator();
+  private final List<CommandProcess> addedNodes = new ArrayList<>();
+  @TempDir Path directory;
+  private LocalCluster cluster;
+  private Path file;
+
+  @AfterEach
+  void stopCluster() {
+    CloseHelper.closeAll(addedNodes);
+    CloseHelper.closeAll(cluster, ports);
+  }
+
+  @Test
+  void replacesEveryIngressAndRelayWhileFirmsKeepTheirCredentials() throws Exception {
+    startCluster(LocalTopology.createDefault().withRootRelays(1));
+    String rootName = cluster.getConfig().getNode("relay-1").parents().getFirst();
+    List<Credentials> firms =
+        cluster.addFirms(
+            List.of(FirmSpec.createGateway("trader"), FirmSpec.createParticipant("reader")));
+
+    try (var feed = new FeedRecorder(firms.getLast());
+        var sender = new OrderSender(firms.getFirst(), 0)) {
+      sender.awaitAcknowledgements(100);
+      for (String role : List.of("ingress", "relay")) {
+        runCommand(
+            "member", "add", role + "-2", "--role", role, "--host=127.0.0.1", allocatePorts());
+        startNode(role + "-2");
+        runCommand("member", "replace", role + "-1", role + "-2");
+      }
+      assertRefusal("is running", "replace", rootName, "top", "--host=127.0.0.1", allocatePorts());
+      cluster.getNode(rootName).stop();
+      runCommand("member", "replace", rootName, "top", "--host=127.0.0.1", allocatePorts());
+      startNode("top");
+      String status = runCommand("status", "--wait=90s");
+      assertFalse(status.contains("another cluster file"), status);
+      assertFalse(cluster.getNode("ingress-1").isAlive());
+      assertFalse(cluster.getNode("relay-1").isAlive());
+
+      // The next leader has started with the first cluster file.
+      runCommand("log", "transfer");
+      sender.awaitAcknowledgements(100);
+      sender.finishSending();
+      List<String> expected = OrderSender.mergeAcknowledgements(1, sender);
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+    assertEquals(
+        List.of("NAME", "replica-1", "replica-2", "replica-3", "top", "ingress-2", "relay-2"),
+        runCommand("member", "list").lines().map(line -> line.split(" ", -1)[0]).toList());
+  }
+
+  @Test
+  void completesInterruptedCommandsAndRefusesUnsafeOnes() throws Exception {
+    startCluster(LocalTopology.createDefault());
+    String original = Files.readString(file);
+    assertRefusal("last active ingress", "remove", "ingress-1", "--force");
+    assertRefusal("is not a member", "remove", "absent");
+    assertRefusal("--host is required", "add", "second", "--role=ingress");
+    assertRefusal("expected a name", "add", "../second", "--role=ingress", "--host=127.0.0.1");
+    assertRefusal("is reserved", "add", "admin", "--role=ingress", "--host=127.0.0.1");
+    assertEquals(original, Files.readString(file));
+
+    // An interruption after the commit leaves the previous file.
+    runCommand("member", "add", "second", "--role=ingress", "--host=127.0.0.1", allocatePorts());
+    String extended = Files.readString(file);
+    String key = Files.readString(file.resolveSibling("certificates/second.key"));
+    Files.writeString(file, original);
+    assertTrue(runCommand("member", "list").contains("second is a member, but not in this"));
+    runCommand("member", "add", "second", "--role=ingress", "--host=127.0.0.1");
+    assertEquals(extended, Files.readString(file));
+    assertEquals(key, Files.readString(file.resolveSibling("certificates/second.key")));
+    assertRefusal("is not ready", "replace", "ingress-1", "second", "--wait=1s");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Files.writeString(file, extended);
+      runCommand("member", "remove", "second");
+      assertEquals(original, Files.readString(file));
+    }
+    assertRefusal("use a new name", "add", "second", "--role=ingress", "--host=127.0.0.1");
+    runCommand("status", "--wait=60s");
+  }
+
+  private void startCluster(LocalTopology topology) throws IOException {
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"), topology.withIngresses(1, 1).withRelays(1, 1));
+    cluster.awaitReady(LocalCluster.START_TIMEOUT);
+    file = cluster.getConfig().getFile();
+  }
+
+  private String allocatePorts() throws IOException {
+    return "--base-port=" + ports.allocatePorts(9);
+  }
+
+  private void startNode(String name) throws IOException {
+    addedNodes.add(new CommandProcess(directory, "node", "--config=" + file, "--name=" + name));
+  }
+
+  private String runCommand(String... arguments) {
+    return CommandResult.runSuccessfully(
+        Stream.concat(Arrays.stream(arguments), Stream.of("--config=" + file)).toArray());
+  }
+
+  private void assertRefusal(String expectedText, String... arguments) {
+    List<String> line = new ArrayList<>(List.of("member"));
+    line.addAll(List.of(arguments));
+    line.add("--config=" + file);
+    CommandResult result = CommandResult.runCommand(line.toArray());
+    assertEquals(BilbrookCommand.ERROR_EXIT_STATUS, result.exitStatus(), result::toString);
+    assertTrue(result.toString().contains(expectedText), result::toString);
+  }
+}
