@@ -32,7 +32,7 @@ A feature that most frames or keys do not use is a message of its own, so that i
 | Endpoint selection | `ServerStatus`, `Endpoints`, `Logon.switchGatewaySequence` | `ServerStatus`, the option `standby` | |
 | Standby engine | `Logon.isConditional` | | |
 | Session tags | | The option and the flag `sessionTag` | |
-| Streams | The order record's flags, below | `SelectTopics`, `StreamHeads` | |
+| Streams | The order record's flags, below | `SelectTopics`, and results after the `Key` | |
 
 - **Old outcomes are pulled.** A start number in the logon would push millions of outcomes at a slow link, ahead of the session's own,
   which is how a successor gets disconnected today. With one open request, the client sets the pace and the service holds one reply.
@@ -40,8 +40,7 @@ A feature that most frames or keys do not use is a message of its own, so that i
   servers is cut off. A gateway reads the progress on its own frames from `Status.nextGatewaySequence`.
 - **A session tag takes the digest's field,** so a key has one length under both methods. A flag in each key says which it holds, and a
   relay may send the digest until it has verified the ciphertext itself.
-- **Heads are sent when they change.** With 10,000 topics, all heads would take 120 KB in each key. Keys are authenticated and
-  consecutive, so an omitted head proves as much as a repeated one.
+- **Keys carry no stream heads.** Each result names its predecessor instead; see [private results](private-results.md).
 
 ## Order record
 
@@ -53,6 +52,7 @@ A payload's length needs 11 of its 16 bits. The others become flags, so an ordin
 | 14 | A topic precedes the result's payload, as a u8 length and UTF-8 |
 | 13 | A recipient's firm name precedes it, in the same way |
 | 12 | The result completes its snapshot |
+| 11 | The result starts its snapshot |
 
 ## Batch, format 3
 

@@ -7,6 +7,7 @@ from bilbrook.gateway_messages import Acknowledgement, Outcome, Refusal, Refusal
 from bilbrook.outcome_receiver import OutcomesExpiredError
 from bilbrook.participant import Delivery, FeedPosition, read_feed
 from bilbrook.relay_session import HistoryChangedError
+from bilbrook.results import Label, MissingResultError
 from bilbrook.wire import ServiceError
 
 __all__ = [
@@ -17,6 +18,8 @@ __all__ = [
     "FeedPosition",
     "Gateway",
     "HistoryChangedError",
+    "Label",
+    "MissingResultError",
     "Outcome",
     "OutcomesExpiredError",
     "Record",

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bilbrook.batch_sections import decode_fixed_records, decode_sections
+from bilbrook.results import NO_LABEL, Label, decode_stream_section
 from bilbrook.wire import ServiceError, unpack_checked
 
 _HEADER_LENGTHS = {1: 56, 2: 72, 3: 72}
@@ -28,6 +29,7 @@ class Record(NamedTuple):
     corrected_time_ns: int
     declared_bound_ns: int
     payload: bytes
+    label: Label = NO_LABEL
 
     @property
     def is_session_end(self) -> bool:
@@ -46,6 +48,7 @@ class Batch:
     first_sequence: int
     epoch: int
     previous_hash: int
+    base_time_ns: int = 0
 
 
 class Ciphertext:
@@ -83,7 +86,7 @@ def decode_batch(encoded: bytes) -> Batch:
             f"a batch has an invalid header_length {header_length}, order_count {order_count}"
             f" or result_count {result_count}"
         )
-    model, rows, offset = (
+    model, rows, offset, streams = (
         decode_sections(encoded, header_length, section_count, order_count, record_count)
         if version >= 3
         else decode_fixed_records(encoded, header_length, model_length, record_count)
@@ -101,13 +104,24 @@ def decode_batch(encoded: bytes) -> Batch:
             )
         )
         offset += length
+    for index, label in zip(
+        range(order_count, record_count), decode_stream_section(streams), strict=False
+    ):
+        records[index] = records[index]._replace(label=label)
     if offset > len(encoded):
         raise ServiceError(f"a batch has {len(encoded)} bytes, but its payloads end at {offset}")
     epoch, previous_hash = (
         (0, 0) if version == 1 else _HISTORY_FIELDS.unpack_from(encoded, _HEADER.size)
     )
     return Batch(
-        batch_number, model_version, model, tuple(records), first_sequence, epoch, previous_hash
+        batch_number,
+        model_version,
+        model,
+        tuple(records),
+        first_sequence,
+        epoch,
+        previous_hash,
+        base_time_ns,
     )
 
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from bilbrook.wire import ServiceError, unpack_checked
 
 _MODEL, _SOURCES, _SOURCE_INDEXES, _PAYLOAD_LENGTHS, _TIMES = range(1, 6)
+_STREAMS = 7
 _DIRECTORY_ENTRY = struct.Struct("<Hi")
 _COLUMN_HEADER = struct.Struct("<iB")
 _FIXED_RECORD = struct.Struct("<HHii")
@@ -21,6 +22,7 @@ class Body(NamedTuple):
     encoded_model: bytes
     rows: Iterable[tuple[int, ...]]
     payloads_offset: int
+    streams: bytes = b""
 
 
 def decode_fixed_records(encoded: bytes, offset: int, model_length: int, record_count: int) -> Body:
@@ -52,7 +54,7 @@ def decode_sections(
         sections[section_type] = encoded[limit : limit + length]
         limit += length
     rows = _decode_rows(sections, order_count, record_count) if record_count else ()
-    return Body(sections[_MODEL], rows, limit)
+    return Body(sections[_MODEL], rows, limit, sections.get(_STREAMS, b""))
 
 
 def _decode_rows(

@@ -16,6 +16,7 @@ from bilbrook.gateway_messages import Order, Outcome
 from bilbrook.ingress_connector import IngressConnector, IngressLink, SessionCallbacks
 from bilbrook.lease_renewal import renew_lease
 from bilbrook.outcome_receiver import OutcomeReceiver, OutcomesExpiredError
+from bilbrook.results import encode_label, encode_snapshot_flags
 from bilbrook.wire import UNOBSERVED_BOUND_NS, Message, Prober, ServiceError, SystemClock
 
 _MAX_OUTSTANDING_COUNT = 100_000
@@ -164,6 +165,28 @@ class Gateway:
         Raises asyncio.QueueFull while too many orders are outstanding or unconfirmed.
         """
         return self._submit_record(payload, 0)
+
+    def submit_result(
+        self, payload: bytes, *, topic: str | None = None, recipient: str | None = None
+    ) -> asyncio.Future[Outcome]:
+        """Like `submit`, for a publisher's result. With a `recipient`, only that firm can read it.
+
+        It is refused as UNKNOWN_RECIPIENT if no firm has that name.
+        """
+        self._check_publisher()
+        return self._submit_record(payload, *encode_label(topic, recipient))
+
+    def submit_snapshot_part(
+        self, payload: bytes, topic: str, *, is_first: bool, is_last: bool
+    ) -> asyncio.Future[Outcome]:
+        """Like `submit_result`, for a part of the current state of `topic`."""
+        self._check_publisher()
+        flags, names = encode_label(topic, None)
+        return self._submit_record(payload, flags | encode_snapshot_flags(is_first, is_last), names)
+
+    def _check_publisher(self) -> None:
+        if not self._is_publisher:
+            raise ValueError("only a gateway with is_publisher=True submits results")
 
     def _submit_record(
         self, payload: bytes, flags: int, prefix: bytes = b""

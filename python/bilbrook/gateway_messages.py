@@ -35,6 +35,7 @@ class RefusalReason(IntEnum):
     OVERLOADED = 4
     HALTED = 5
     SUSPENDED = 6
+    UNKNOWN_RECIPIENT = 7
 
 
 _MAX_REFUSAL_REASON = max(RefusalReason)

@@ -2,16 +2,18 @@
 
 import contextlib
 import time
-from collections.abc import AsyncGenerator
-from dataclasses import dataclass
+from collections.abc import AsyncGenerator, Collection
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from bilbrook.batch import Batch, Record, compute_hash, decode_batch
 from bilbrook.credentials import Credentials
 from bilbrook.relay_connector import RelayConnector
 from bilbrook.relay_session import BeyondEndError, HistoryChangedError, Key, RelaySession
-from bilbrook.wire import CONNECTION_ERRORS, ServiceError
+from bilbrook.results import AttachedResult, StreamChecker, decode_attached_results, encode_topics
+from bilbrook.wire import CONNECTION_ERRORS, ServiceError, unpack_checked
 
+_LATEST_SNAPSHOTS = -1
 _SESSION_WAIT_S = 0.1
 # A session ends after this much silence, so a longer wait for a message is this client's own pause.
 _MAX_MESSAGE_WAIT_S = 1.0
@@ -30,7 +32,8 @@ class FeedPosition(NamedTuple):
 class Delivery:
     """A batch, whether it may have come later than at other firms, and the position after it.
 
-    `records` omits those of the first batch that precede `from_sequence`.
+    `records` omits those that precede the start, and has the payloads and labels of the private
+    results that this firm can read. With `topics`, it has only those and the topics' results.
     """
 
     batch: Batch
@@ -39,26 +42,77 @@ class Delivery:
     records: tuple[Record, ...]
 
 
+class _ResultView:
+    """Adds the results that travel with the keys to the deliveries."""
+
+    def __init__(self, firm: str, is_filtered: bool, position: FeedPosition | None) -> None:
+        self._checker = StreamChecker(firm)
+        self._is_filtered = is_filtered
+        self._resumed_sequence = position.next_sequence if position else 0
+        self._topic_starts: dict[str | None, int] = {}
+
+    def set_topic_starts(self, topics: list[str], encoded_starts: bytes) -> None:
+        starts = unpack_checked(f"<{len(topics)}q", encoded_starts)
+        self._topic_starts = dict(zip(topics, starts, strict=True))
+
+    def attach_results(self, delivery: Delivery, key: Key, start_sequence: int) -> Delivery:
+        if not key.results:
+            return delivery
+        start_sequence = start_sequence or self._resumed_sequence
+        results = list(decode_attached_results(key.results))
+        self._checker.check_results(results, start_sequence)
+        records = {record.sequence: record for record in delivery.records}
+        for result in results:
+            sequence, gateway_id, label, payload = result
+            if sequence < max(start_sequence, self._get_topic_start(result)):
+                continue
+            if not self._is_filtered and (
+                sequence not in records or records[sequence].label.commitment != label.commitment
+            ):
+                raise HistoryChangedError(
+                    f"private result {sequence} does not have the commitment in its batch"
+                )
+            time_ns = delivery.batch.base_time_ns
+            records[sequence] = Record(sequence, gateway_id, True, time_ns, 0, payload, label)
+        return replace(delivery, records=tuple(records.values()))
+
+    def _get_topic_start(self, result: AttachedResult) -> int:
+        return 0 if result.label.is_private else self._topic_starts.get(result.label.topic, 0)
+
+
 async def read_feed(
     credentials: Credentials,
     from_sequence: int | None = None,
     *,
     position: FeedPosition | None = None,
+    topics: Collection[str] | None = None,
+    from_snapshot: bool = False,
     timeout_s: float = 30,
 ) -> AsyncGenerator[Delivery, None]:
     """Yields every batch in order: after `position`, from `from_sequence`, or from the live end.
 
+    `topics` limits the feed to their results and the private ones. `from_snapshot` starts each at
+    its latest complete snapshot, or without one at its first result.
+
     It changes relays by itself. It raises TimeoutError if none supplies the feed for `timeout_s`,
     ServiceError for bad credentials or a position beyond either end of the log, and its subclass
-    HistoryChangedError if the log does not continue what this client has received.
+    HistoryChangedError if the log does not continue what this client has received, and
+    MissingResultError if a relay has omitted a result.
     """
+    if isinstance(topics, str):
+        raise TypeError(f"topics must be a collection of names, but is the string {topics!r}")
+    if from_snapshot and (not topics or from_sequence is not None or position is not None):
+        raise ValueError("from_snapshot needs topics, and excludes from_sequence and position")
+    topic_names = list(dict.fromkeys(topics or ()))
+    encoded_topics = None if topics is None else encode_topics(topic_names)
     if from_sequence is not None and from_sequence < 1:
         raise ValueError(f"from_sequence is {from_sequence}, but sequence numbers start at 1")
     if from_sequence is not None and position is not None:
         raise ValueError("pass either from_sequence or position, not both")
     if not credentials.relays:
         raise ServiceError(f"firm {credentials.firm} has no relay endpoint")
-    start_sequence = from_sequence or 0
+    start_sequence = _LATEST_SNAPSHOTS if from_snapshot else from_sequence or 0
+    view = _ResultView(credentials.firm, topics is not None, position)
     start_batch_numbers_by_epoch: dict[int, int] = {}
     # None from a batch or a confirmed live end until the next failure or stall.
     deadline: float | None = time.monotonic() + timeout_s
@@ -66,7 +120,9 @@ async def read_feed(
     def get_subscription() -> tuple[int, int] | None:
         return position and (position.next_batch_number, position.hash)
 
-    with contextlib.closing(RelayConnector(credentials, get_subscription, timeout_s)) as connector:
+    with contextlib.closing(
+        RelayConnector(credentials, get_subscription, timeout_s, encoded_topics)
+    ) as connector:
         while True:
             deadline = deadline or time.monotonic() + timeout_s
             if time.monotonic() > deadline:
@@ -82,9 +138,10 @@ async def read_feed(
             try:
                 if position is None and session.epoch not in start_batch_numbers_by_epoch:
                     # The live end is located once, since a later one would skip records.
-                    batch_number, start_sequence = await session.locate_sequence(
-                        start_sequence, deadline
-                    )
+                    batch_number, sequence = await session.locate_sequence(start_sequence, deadline)
+                    if start_sequence == _LATEST_SNAPSHOTS:
+                        view.set_topic_starts(topic_names, session.topic_starts)
+                    start_sequence = sequence
                     start_batch_numbers_by_epoch[session.epoch] = batch_number
                 subscription = get_subscription() or (
                     start_batch_numbers_by_epoch[session.epoch],
@@ -102,6 +159,7 @@ async def read_feed(
                     # A session repeats the batches that its predecessor delivered meanwhile.
                     if batch and batch[0].batch_number >= subscription[0]:
                         delivery = _verify_delivery(session, *batch, position, start_sequence)
+                        delivery = view.attach_results(delivery, batch[0], start_sequence)
                         position = delivery.position
                         yield delivery
                     if batch or session.is_live:

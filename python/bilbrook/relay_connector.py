@@ -26,8 +26,11 @@ class _RelayLink:
 
     control: Connection
 
-    def __init__(self, endpoint: Endpoint, is_preferred: bool) -> None:
+    def __init__(
+        self, endpoint: Endpoint, is_preferred: bool, encoded_topics: bytes | None
+    ) -> None:
         self.endpoint = endpoint
+        self._encoded_topics = encoded_topics
         self.session: RelaySession | None = None
         self.silent_interval_count = 0
         self.cleanup = contextlib.ExitStack()
@@ -39,7 +42,7 @@ class _RelayLink:
         self._pending_reply_count = 0
 
     def start_session(self) -> RelaySession:
-        self.session = RelaySession()
+        self.session = RelaySession(self._encoded_topics)
         self._pending_reply_count += 1
         self.control.send(encode_feed_message(_START_SESSION, b""))
         return self.session
@@ -77,11 +80,13 @@ class RelayConnector:
         credentials: Credentials,
         get_subscription: Callable[[], tuple[int, int] | None],
         timeout_s: float,
+        encoded_topics: bytes | None = None,
     ) -> None:
         """`get_subscription` returns the next batch number and its previous hash, if known."""
         self.last_failure: Exception = ConnectionError("no reply")
         self._credentials = credentials
         self._get_subscription = get_subscription
+        self._encoded_topics = encoded_topics
         # One context for each node, since it holds the TLS session to resume.
         self._get_tls_context = functools.cache(lambda _node: credentials.create_tls_context())
         self._links: dict[Endpoint, _RelayLink] = {}
@@ -129,7 +134,9 @@ class RelayConnector:
         self._timer.cancel()
 
     def open_connection(self, endpoint: Endpoint) -> None:
-        link = self._links[endpoint] = _RelayLink(endpoint, self._selector.is_preferred(endpoint))
+        link = self._links[endpoint] = _RelayLink(
+            endpoint, self._selector.is_preferred(endpoint), self._encoded_topics
+        )
         link.cleanup.callback(asyncio.create_task(self._run_link(link)).cancel)
 
     def close_connection(self, endpoint: Endpoint, reason: str) -> None:

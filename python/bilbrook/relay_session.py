@@ -29,7 +29,7 @@ from bilbrook.wire import (
 SCHEMA_ID = 3
 VERSION = 4
 _LOGON, _REJECT, _ATTACH, _CIPHERTEXT, _KEY, _HEARTBEAT, _PROGRESS = 1, 3, 4, 5, 6, 7, 8
-_LOCATE, _LOCATE_REPLY, _SUBSCRIBE, _SEALED = 9, 10, 11, 12
+_LOCATE, _LOCATE_REPLY, _SUBSCRIBE, _SEALED, _SELECT_TOPICS = 9, 10, 11, 12, 14
 _UNAVAILABLE, _TOO_MANY_CONNECTIONS, _BEYOND_END, _HISTORY_CHANGED = 1, 5, 7, 8
 _OPTION_STANDBY = 2
 _FLAG_LATE, _FLAG_HOLD, _FLAG_REPLAYED, _FLAG_MODEL_ONLY, _FLAG_NO_LEADER = 1, 2, 8, 16, 32
@@ -71,6 +71,7 @@ class Key:
     digest: bytes
     flags: int
     max_lead_ns: int
+    results: bytes = b""
 
     @property
     def is_replayed(self) -> bool:
@@ -83,7 +84,7 @@ def encode_logon(firm: str, token: str, is_standby: bool = False) -> bytes:
 
 
 def decode_key(message: Message) -> Key:
-    return Key(*message.unpack_fields(_KEY_FORMAT))
+    return Key(*message.unpack_fields(_KEY_FORMAT), results=message.data)  # type: ignore[misc]
 
 
 def unseal_message(secret: AESGCM, sealed: Message) -> Message:
@@ -97,7 +98,10 @@ def unseal_message(secret: AESGCM, sealed: Message) -> Message:
 class RelaySession:
     """Reads one ordered stream. A slow consumer fills the socket, and the relay then waits."""
 
-    def __init__(self) -> None:
+    def __init__(self, encoded_topics: bytes | None = None) -> None:
+        # An i64 for each topic, once the latest snapshots are located.
+        self.topic_starts = b""
+        self._encoded_topics = encoded_topics
         self.epoch = 0
         self.is_results_only = False
         self.is_live = False
@@ -133,6 +137,9 @@ class RelaySession:
             reply.unpack_fields("16s16sqiH?")
         )
         self._control, self.is_logged_on = control, True
+        if self._encoded_topics is not None:
+            self.is_results_only = True
+            control.send(encode_feed_message(_SELECT_TOPICS, b"", self._encoded_topics))
         self._tasks = [
             asyncio.create_task(self._receive_data(host, data_port, ticket, AESGCM(secret))),
             asyncio.create_task(self._send_progress()),
@@ -155,7 +162,8 @@ class RelaySession:
     async def locate_sequence(self, sequence: int, deadline: float) -> tuple[int, int]:
         """Returns the number of the batch that holds `sequence`, and `sequence`.
 
-        For 0, it returns the number and the first sequence number of the next batch.
+        For 0, it returns the number and the first sequence number of the next batch, and for -1
+        those of the earliest of the topics' latest snapshots.
 
         Raises ConnectionError if the relay is stalled once `time.monotonic()` passes `deadline`.
         """
@@ -283,6 +291,7 @@ class RelaySession:
             self._add_ciphertext(message.unpack_fields("q")[0], message.data)
         elif template_id == _LOCATE_REPLY:
             self._next_batch_number, self._located_sequence = message.unpack_fields("qq")
+            self.topic_starts = message.data
         elif template_id == _HEARTBEAT:
             self._process_heartbeat(message)
         else:

@@ -81,4 +81,19 @@
   <sbe:message name="TopologyRecord" id="80" sinceVersion="4" description="Replaces the topology">
     <data name="document" id="1" type="bytes" description="TopologyDocument"/>
   </sbe:message>
+
+  <sbe:message name="PrivateResultsRecord" id="90" sinceVersion="4" description="The private results of this entry's batch">
+    <data name="results" id="1" type="bytes" description="As in a Key of feed.xml"/>
+  </sbe:message>
+  <sbe:message name="StreamRecord" id="91" sinceVersion="4" description="Only in a snapshot: the head of a topic, or of a firm's private stream">
+    <field name="isPrivate" id="1" type="uint8"/>
+    <field name="resultCount" id="2" type="int64"/>
+    <field name="lastSequence" id="3" type="int64"/>
+    <field name="openSequence" id="4" type="int64" description="Of the first part of the topic's incomplete snapshot, or 0"/>
+    <field name="openBatchNumber" id="5" type="int64"/>
+    <field name="startSequence" id="6" type="int64" description="Of the first part of the topic's latest complete snapshot, or else of its first result"/>
+    <field name="startBatchNumber" id="7" type="int64"/>
+    <field name="endBatchNumber" id="8" type="int64" description="Of that snapshot's last part"/>
+    <data name="name" id="9" type="bytes"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -20,7 +20,6 @@
       <choice name="modelOnly">4</choice>
       <choice name="noLeader">5</choice>
       <choice name="sessionTag" description="The Key's digest starts with this session's Poly1305 tag of the ciphertext">6</choice>
-      <choice name="streamHeads" description="A StreamHeads follows the Key in the same Sealed">7</choice>
     </set>
     <set name="LogonOptions" encodingType="uint8">
       <choice name="sessionTag" description="The client prefers a session tag to the SHA-256 digest">0</choice>
@@ -64,7 +63,7 @@
   <sbe:message name="Ciphertext" id="5" description="Followed by the AES-GCM ciphertext of one batch">
     <field name="batchNumber" id="1" type="int64"/>
   </sbe:message>
-  <sbe:message name="Key" id="6">
+  <sbe:message name="Key" id="6" description="Followed by the results that the session may read and its batch lacks">
     <field name="relayTime" id="1" type="RelayTime"/>
     <field name="batchNumber" id="2" type="int64"/>
     <field name="hash" id="3" type="int64" description="Running hash of the history through the full batch"/>
@@ -87,9 +86,9 @@
     <field name="probe" id="3" type="EncodedProbe"/>
   </sbe:message>
   <sbe:message name="Locate" id="9">
-    <field name="sequence" id="1" type="int64" description="0 selects the next batch to be released"/>
+    <field name="sequence" id="1" type="int64" description="0 selects the next batch to be released, and -1 the latest snapshots of the selected topics"/>
   </sbe:message>
-  <sbe:message name="LocateReply" id="10">
+  <sbe:message name="LocateReply" id="10" description="For -1, followed by an i64 for each topic: its first sequence number">
     <field name="batchNumber" id="1" type="int64"/>
     <field name="sequence" id="2" type="int64" description="That of the Locate, or for 0 the first of the full batch"/>
   </sbe:message>
@@ -110,19 +109,7 @@
   <sbe:message name="Standby" id="18" description="Ends the session, if any, and keeps the connection alive">
     <field name="isPreferred" id="1" type="uint8" description="1 if the client would return to this relay"/>
   </sbe:message>
-  <sbe:message name="SelectTopics" id="14" description="Before Subscribe, and repeated for a long list: limits the session to these topics and the firm's private stream">
-    <field name="isFromSnapshot" id="1" type="uint8" description="1 to start each topic at its latest complete snapshot"/>
-    <group name="topics" id="2">
-      <data name="topic" id="3" type="text"/>
-    </group>
-  </sbe:message>
-  <sbe:message name="StreamHeads" id="15" description="Proves that a session has missed no result. It travels with the Key, because its length reveals a fill">
-    <group name="streams" id="1" description="The session's streams whose head has changed since the previous Key; all of them with the first">
-      <field name="streamId" id="2" type="int32" description="0 for the firm's private stream"/>
-      <field name="nextStreamSequence" id="3" type="int64"/>
-    </group>
-    <data name="results" id="4" type="bytes" description="The batch's results that this session may read and its ciphertext lacks"/>
-  </sbe:message>
+  <sbe:message name="SelectTopics" id="14" description="Before Locate and Subscribe. Followed by the topics to which it limits the session, each a u8 length and UTF-8"/>
 
   <sbe:message name="Endpoints" id="16" description="Relay to participant: after the logon, and when the topology changes">
     <data name="endpoints" id="1" type="text" description="Lines of node, zone, host and port"/>
@@ -148,6 +135,8 @@
     <field name="fullLength" id="17" type="int32" description="Of the full batch's ciphertext, which that of its results follows"/>
     <field name="maxLeadNs" id="18" type="int32" description="No relay sends the key earlier than this before the release time"/>
     <field name="nextSequence" id="19" type="int64" description="The first sequence number of the next batch"/>
+    <field name="privateKey" id="30" type="Bytes16" description="Never sent to a firm"/>
+    <field name="privateLength" id="31" type="int32" description="Of the private results' ciphertext, or 0"/>
   </sbe:message>
   <sbe:message name="TreeHeartbeat" id="21" description="From the leader, forwarded unchanged">
     <field name="epoch" id="1" type="int64"/>
@@ -215,7 +204,7 @@
   <sbe:message name="StripePosition" id="30" description="To each parent, which drops earlier stripes that still wait">
     <field name="firstNeededBatchNumber" id="1" type="int64"/>
   </sbe:message>
-  <sbe:message name="FetchRequest" id="28" description="From a relay to a replica or another edge relay">
+  <sbe:message name="FetchRequest" id="28" description="From a relay to a replica or another edge relay. For the sequence -1, followed by topics">
     <field name="epoch" id="1" type="int64"/>
     <field name="fromBatchNumber" id="2" type="int64" description="0 only locates sequence"/>
     <field name="lastBatchNumber" id="3" type="int64"/>
@@ -224,6 +213,12 @@
     <field name="releasedBatchNumber" id="6" type="int64" description="The requester's release position"/>
     <field name="releasedHash" id="7" type="int64" description="Its running hash according to the leader; 0 if unknown"/>
     <field name="releasedTerm" id="8" type="int64" description="The term of that leader"/>
+  </sbe:message>
+  <sbe:message name="TopicStarts" id="40" description="Precedes the FetchEnd for the sequence -1">
+    <field name="batchNumber" id="1" type="int64"/>
+    <field name="sequence" id="2" type="int64"/>
+    <field name="lastBatchNumber" id="3" type="int64" description="No firm may learn of this answer before that batch is released"/>
+    <data name="topicSequences" id="4" type="bytes"/>
   </sbe:message>
   <sbe:message name="FetchEnd" id="29">
     <field name="nextBatchNumber" id="1" type="int64"/>

@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 /** Runs the example matching engine. */
 @Command(
     name = "example-engine",
-    description = "Match orders such as 'BUY 10 4250' and publish each trade exactly once.")
+    description =
+        "Match orders such as 'Q48 BUY 10 4250', and publish books, trades and private fills.")
 final class ExampleEngineCommand implements Callable<Integer> {
   @Option(
       names = "--credentials",

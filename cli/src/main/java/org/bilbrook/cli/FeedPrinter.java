@@ -9,9 +9,13 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.util.Base64;
+import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.ResultCursor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the records of batches as JSON Lines or as CSV. It formats bytes directly, because a JSON
@@ -41,6 +45,8 @@ final class FeedPrinter {
     final byte[] textEnd;
     final byte[] base64;
     final byte[] base64End;
+    final byte[] absentPayload;
+    final byte[] lineEnd;
 
     Syntax(boolean isCsv) {
       sequence = encodeAscii(isCsv ? "" : "{\"sequence\":");
@@ -55,22 +61,30 @@ final class FeedPrinter {
       late = encodeAscii(isCsv ? ",true" : ",\"late\":true");
       onTime = encodeAscii(isCsv ? ",false" : ",\"late\":false");
       text = encodeAscii(isCsv ? ",\"" : ",\"payload\":\"");
-      textEnd = encodeAscii(isCsv ? "\",\n" : "\"}\n");
+      textEnd = encodeAscii(isCsv ? "\"," : "\"");
       base64 = encodeAscii(isCsv ? ",," : ",\"payload_base64\":\"");
-      base64End = encodeAscii(isCsv ? "\n" : "\"}\n");
+      base64End = encodeAscii(isCsv ? "" : "\"");
+      absentPayload = encodeAscii(isCsv ? ",," : ",\"private\":true");
+      lineEnd = encodeAscii(isCsv ? "\n" : "}\n");
     }
   }
 
   private static final String CSV_HEADER =
-      "sequence,batch,kind,gateway_id,corrected_ns,declared_bound_ns,late,payload,payload_base64\n";
+      "sequence,batch,kind,gateway_id,corrected_ns,declared_bound_ns,late,payload,payload_base64";
+  private static final String CSV_LABEL_HEADER =
+      ",topic,recipient,stream_sequence,snapshot,snapshot_start,snapshot_end";
+  private static final byte[] JSON_STREAM_SEQUENCE = encodeAscii(",\"stream_sequence\":");
 
   private static final byte[] CSV_TEXT_FIELD_END = encodeAscii("\",");
   private static final int FLUSH_LENGTH = 1 << 16;
 
-  /** Each of the two forms of a payload is at most twice as long, and the rest under 512 bytes. */
-  private static final int MAX_LINE_LENGTH = 4 * Limits.MAX_PAYLOAD_LENGTH + 512;
+  /**
+   * Each of the two forms of a payload is at most twice as long, and the rest under 1,024 bytes.
+   */
+  private static final int MAX_LINE_LENGTH = 4 * Limits.MAX_PAYLOAD_LENGTH + 1024;
 
   private final Format format;
+  private final boolean hasTopics;
   private final Syntax syntax;
   private final OutputStream output;
   private final byte[] lines = new byte[FLUSH_LENGTH + MAX_LINE_LENGTH];
@@ -81,35 +95,136 @@ final class FeedPrinter {
   private int length;
 
   FeedPrinter(Format format, OutputStream output) throws IOException {
+    this(format, output, false);
+  }
+
+  /** With {@code hasTopics}, CSV has the columns of the labels, and only results are printed. */
+  FeedPrinter(Format format, OutputStream output, boolean hasTopics) throws IOException {
     this.format = format;
     this.output = output;
+    this.hasTopics = hasTopics;
     syntax = new Syntax(format == Format.CSV);
     if (format == Format.CSV) {
-      appendBytes(encodeAscii(CSV_HEADER));
+      appendBytes(encodeAscii(CSV_HEADER + (hasTopics ? CSV_LABEL_HEADER : "") + "\n"));
       flushLines();
     }
   }
 
-  /** Prints and flushes records {@code [startIndex, endIndex)} of {@code batch}. */
-  void printRecords(BatchView batch, int startIndex, int endIndex, boolean isLate)
-      throws IOException {
+  /** Prints and flushes a delivery's records up to {@code toSequence}. */
+  void printDelivery(Delivery delivery, long toSequence) throws IOException {
+    BatchView batch = delivery.getBatch();
     if (format == Format.NONE) {
       return;
     }
+    if (!hasTopics) {
+      int endIndex =
+          Math.clamp(toSequence - batch.getFirstSequence() + 1, 0, batch.getRecordCount());
+      printRecords(
+          batch, delivery.getResults(), delivery.getStartIndex(), endIndex, delivery.isLate());
+      return;
+    }
+    for (ResultCursor result = delivery.getResults();
+        result.next() && result.getSequence() <= toSequence; ) {
+      appendResult(result, batch.getBatchNumber(), delivery.isLate());
+    }
+    flushLines();
+  }
+
+  /**
+   * Prints and flushes records {@code [startIndex, endIndex)} of {@code batch}.
+   *
+   * @param results the readable results from {@code startIndex} on
+   */
+  void printRecords(
+      BatchView batch, ResultCursor results, int startIndex, int endIndex, boolean isLate)
+      throws IOException {
+    boolean hasResult = results.next();
     int payloadOffset = batch.getFirstPayloadOffset();
     for (int index = 0; index < endIndex; index++) {
       byte[] payload = new byte[batch.getPayloadLength(index)];
       batch.getBuffer().getBytes(payloadOffset, payload);
       payloadOffset += payload.length;
-      if (index >= startIndex) {
+      if (hasResult && results.getSequence() == batch.getFirstSequence() + index) {
+        appendResult(results, batch.getBatchNumber(), isLate);
+        hasResult = results.next();
+      } else if (index >= startIndex) {
         appendFields(batch, index, isLate);
-        appendPayload(payload);
-      }
-      if (length >= FLUSH_LENGTH) {
-        flushLines();
+        if (index < batch.getOrderCount() || batch.isSessionEnd(index)) {
+          appendPayload(payload);
+        } else {
+          appendBytes(syntax.absentPayload);
+        }
+        endLine();
       }
     }
     flushLines();
+  }
+
+  private void appendResult(ResultCursor result, long batchNumber, boolean isLate)
+      throws IOException {
+    appendNumber(syntax.sequence, result.getSequence());
+    appendNumber(syntax.batch, batchNumber);
+    appendNumber(syntax.resultGateway, result.getGatewayId());
+    appendBytes(syntax.absentTimes);
+    appendBytes(isLate ? syntax.late : syntax.onTime);
+    if (format == Format.JSONL && result.getBody().hasStream()) {
+      appendJsonLabel(result);
+    }
+    appendPayload(result.copyPayload());
+    if (format == Format.CSV && hasTopics) {
+      appendCsvLabel(result);
+    }
+    endLine();
+  }
+
+  private void appendJsonLabel(ResultCursor result) {
+    appendName(",\"topic\":\"", result.getTopic());
+    appendName(",\"private\":true,\"recipient\":\"", result.getRecipient());
+    appendNumber(JSON_STREAM_SEQUENCE, result.getStreamSequence());
+    if (result.isSnapshot()) {
+      appendBytes(
+          encodeAscii(
+              ",\"snapshot\":true,\"snapshot_start\":"
+                  + result.isSnapshotStart()
+                  + ",\"snapshot_end\":"
+                  + result.isSnapshotEnd()));
+    }
+  }
+
+  private void appendCsvLabel(ResultCursor result) {
+    appendName(",\"", Objects.requireNonNullElse(result.getTopic(), ""));
+    appendName(",\"", Objects.requireNonNullElse(result.getRecipient(), ""));
+    appendBytes(
+        encodeAscii(
+            ","
+                + result.getStreamSequence()
+                + ","
+                + result.isSnapshot()
+                + ","
+                + result.isSnapshotStart()
+                + ","
+                + result.isSnapshotEnd()));
+  }
+
+  private void appendName(String prefix, @Nullable String name) {
+    if (name != null) {
+      appendBytes(encodeAscii(prefix));
+      byte[] bytes = name.getBytes(UTF_8);
+      if (bytes.length > 0) {
+        appendFormulaGuard(bytes[0]);
+      }
+      for (byte value : bytes) {
+        appendEscaped(value);
+      }
+      lines[length++] = '"';
+    }
+  }
+
+  private void endLine() throws IOException {
+    appendBytes(syntax.lineEnd);
+    if (length >= FLUSH_LENGTH) {
+      flushLines();
+    }
   }
 
   private void appendFields(BatchView batch, int index, boolean isLate) {

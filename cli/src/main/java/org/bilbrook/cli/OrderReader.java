@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import java.io.BufferedInputStream;
 import java.io.CharConversionException;
 import java.io.FilterInputStream;
@@ -20,13 +19,32 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetEncoder;
 import java.util.Base64;
+import java.util.HashSet;
+import java.util.Set;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.ResultLabel;
 import org.jspecify.annotations.Nullable;
 
 /** Reads payloads from a sequence of JSON objects, each of which must end its line. */
 final class OrderReader {
   private static final String EXPECTED_OBJECT =
       "expected an object with one string field, \"payload\" or \"payload_base64\"";
+
+  private static final Set<String> RESULT_FIELDS =
+      Set.of("topic", "recipient", "snapshot", "snapshot_end");
+
+  /**
+   * One object of the input.
+   *
+   * @param snapshotTopic null unless it is a part of a snapshot
+   * @param isSnapshotEnd null unless the input states it
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Line(
+      byte[] payload,
+      ResultLabel label,
+      @Nullable String snapshotTopic,
+      @Nullable Boolean isSnapshotEnd) {}
 
   private final CharsetEncoder encoder = UTF_8.newEncoder();
   private final TokenInput source;
@@ -66,15 +84,21 @@ final class OrderReader {
    * @throws IllegalArgumentException with the line number, if the next order is malformed
    */
   byte @Nullable [] readPayload() throws IOException {
+    Line line = readLine(false);
+    return line == null ? null : line.payload();
+  }
+
+  /** Like {@link #readPayload}, and accepts labels if {@code isResult}. */
+  @Nullable Line readLine(boolean isResult) throws IOException {
     int lineNumber = 0;
     try {
       if (parser.nextToken() == null) {
         return null;
       }
       lineNumber = parser.currentTokenLocation().getLineNr();
-      byte[] payload = parseOrder();
+      Line line = parseLine(isResult);
       checkLineEnd();
-      return payload;
+      return line;
     } catch (JsonProcessingException e) {
       throw createError(
           lineNumber > 0 ? lineNumber : parser.currentLocation().getLineNr(),
@@ -92,24 +116,70 @@ final class OrderReader {
     }
   }
 
-  private byte[] parseOrder() throws IOException {
-    String fieldName = parser.isExpectedStartObjectToken() ? parser.nextFieldName() : null;
-    String value = fieldName == null ? null : parser.nextTextValue();
-    if (fieldName == null || value == null || parser.nextToken() != JsonToken.END_OBJECT) {
+  private Line parseLine(boolean isResult) throws IOException {
+    if (!parser.isExpectedStartObjectToken()) {
       throw new IllegalArgumentException(EXPECTED_OBJECT);
     }
-    byte[] payload =
-        switch (fieldName) {
-          case "payload" -> encodeText(value);
-          case "payload_base64" -> Base64.getDecoder().decode(value);
-          default -> throw new IllegalArgumentException(EXPECTED_OBJECT);
-        };
+    byte[] payload = null;
+    String topic = null;
+    String recipient = null;
+    boolean isSnapshot = false;
+    Boolean isSnapshotEnd = null;
+    Set<String> fieldNames = new HashSet<>();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      if (!isResult && RESULT_FIELDS.contains(name)) {
+        throw new IllegalArgumentException(
+            "\"" + name + "\" labels a result, and needs --publisher");
+      }
+      if (!fieldNames.add(name) || (payload != null && name.startsWith("payload"))) {
+        throw new IllegalArgumentException(EXPECTED_OBJECT + ", and no field twice");
+      }
+      switch (name) {
+        case "payload" -> payload = encodeText(readText(name));
+        case "payload_base64" -> payload = Base64.getDecoder().decode(readText(name));
+        case "topic" -> topic = readText(name);
+        case "recipient" -> recipient = readText(name);
+        case "snapshot" -> isSnapshot = readBoolean(name);
+        case "snapshot_end" -> isSnapshotEnd = readBoolean(name);
+        default ->
+            throw new IllegalArgumentException(
+                EXPECTED_OBJECT + ", but found \"%.80s\"".formatted(name));
+      }
+    }
+    if (payload == null) {
+      throw new IllegalArgumentException(EXPECTED_OBJECT);
+    }
     if (payload.length > Limits.MAX_PAYLOAD_LENGTH) {
       throw new IllegalArgumentException(
           "the payload has %d bytes; the limit is %d"
               .formatted(payload.length, Limits.MAX_PAYLOAD_LENGTH));
     }
-    return payload;
+    if (isSnapshotEnd != null && !isSnapshot) {
+      throw new IllegalArgumentException("\"snapshot_end\" needs \"snapshot\": true");
+    }
+    ResultLabel label = recipient == null ? ResultLabel.NONE : ResultLabel.forRecipient(recipient);
+    label = topic == null ? label : label.withTopic(topic);
+    return isSnapshot
+        ? new Line(payload, label.withSnapshotPart(false, false), topic, isSnapshotEnd)
+        : new Line(payload, label, null, null);
+  }
+
+  private String readText(String name) throws IOException {
+    String value = parser.nextTextValue();
+    if (value == null) {
+      throw new IllegalArgumentException(
+          "expected an object in which \"" + name + "\" is a string");
+    }
+    return value;
+  }
+
+  private boolean readBoolean(String name) throws IOException {
+    Boolean value = parser.nextBooleanValue();
+    if (value == null) {
+      throw new IllegalArgumentException(
+          "expected an object in which \"" + name + "\" is true or false");
+    }
+    return value;
   }
 
   /** Bypasses the parser, which would block until the next line has a token. */

@@ -148,6 +148,7 @@ final class OrdersCommand implements Callable<Integer> {
           "It reached the ingress after the window for its corrected time had closed.";
       case CLOCK_OUT_OF_RANGE ->
           "The gateway's clock error, its bound or the order's stamp exceeded max_window.";
+      case UNKNOWN_RECIPIENT -> "No firm had the name of the result's recipient.";
       case SUSPENDED -> "An operator had suspended the firm.";
       case RATE_LIMITED -> explainRateLimit(refusal);
       case OVERLOADED -> "The service was shedding load, from its heaviest senders first.";

@@ -26,6 +26,8 @@ import picocli.CommandLine.Option;
     description = {
       "Submit orders from standard input, and print one outcome for each, both as JSON Lines.",
       "An input line is {\"payload\": \"text\"} or {\"payload_base64\": \"AAEC\"}.",
+      "A result can also have \"topic\", \"recipient\" (a firm) and \"snapshot\": true. A snapshot",
+      "ends with the last of its consecutive lines, or with \"snapshot_end\": true.",
       "Exit status: 0, all acknowledged; 1, an order was refused; 2, an error."
     })
 final class SubmitCommand implements Callable<Integer> {
@@ -181,9 +183,19 @@ final class SubmitCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     long intervalNs =
         maxOrdersPerSecond == 0 ? 0 : Math.ceilDiv(TimeUnit.SECONDS.toNanos(1), maxOrdersPerSecond);
-    OrderResubmitter.Submitter submitter = isPublisher ? client::submit : client::submitUnstamped;
+    var results = new ResultReader(reader);
     long dueTimeNs = System.nanoTime();
-    for (byte[] payload = reader.readPayload(); payload != null; payload = reader.readPayload()) {
+    while (true) {
+      ResultReader.Result result = isPublisher ? results.readResult() : null;
+      byte[] payload =
+          isPublisher ? (result == null ? null : result.payload()) : reader.readPayload();
+      if (payload == null) {
+        return;
+      }
+      OrderResubmitter.Submitter submitter =
+          result == null
+              ? client::submitUnstamped
+              : bytes -> client.submitResult(result.label(), bytes);
       printer.acquirePermit();
       if (intervalNs > 0) {
         dueTimeNs = waitUntilDue(dueTimeNs) + intervalNs;

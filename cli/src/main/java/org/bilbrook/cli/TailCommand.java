@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,8 @@ import picocli.CommandLine.Option;
     name = "tail",
     description = {
       "Print the feed, one order or result a line, until interrupted or --timeout expires.",
-      "A payload that is UTF-8 text is printed as text, and any other in Base64."
+      "A payload that is UTF-8 text is printed as text, and any other in Base64.",
+      "Another firm's private result has no payload."
     })
 final class TailCommand implements Callable<Integer> {
   @Option(
@@ -41,6 +43,18 @@ final class TailCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "First sequence number, from 1; default: the next one to be released.")
   private @Nullable Long fromSequence;
+
+  @Option(
+      names = "--topics",
+      split = ",",
+      paramLabel = "TOPIC",
+      description = "Receive only these topics and the firm's private results; '' for none.")
+  private @Nullable List<String> topics;
+
+  @Option(
+      names = "--from-snapshot",
+      description = "Start each topic at its latest complete snapshot, or else its first result.")
+  private boolean isFromSnapshot;
 
   @Option(names = "--to", paramLabel = "N", description = "Stop after this sequence number.")
   private long toSequence = Long.MAX_VALUE;
@@ -76,11 +90,8 @@ final class TailCommand implements Callable<Integer> {
     if (toSequence < 1) {
       throw new IllegalArgumentException("--to must be at least 1, but is " + toSequence);
     }
+    ParticipantSettings settings = createSettings();
     Credentials credentials = Credentials.load(credentialsFile);
-    ParticipantSettings settings =
-        ParticipantSettings.createDefault()
-            .withStartSequence(fromSequence == null ? ParticipantSettings.LIVE_END : fromSequence)
-            .withConnectTimeout(timeout);
     try (var output = new Output(recordingFile)) {
       ParticipantClient client = ParticipantClient.start(credentials, settings, output);
       // Ctrl-C must not leave the end of the recording in a buffer.
@@ -101,11 +112,31 @@ final class TailCommand implements Callable<Integer> {
     }
   }
 
+  private ParticipantSettings createSettings() {
+    ParticipantSettings settings =
+        ParticipantSettings.createDefault()
+            .withStartSequence(fromSequence == null ? ParticipantSettings.LIVE_END : fromSequence)
+            .withConnectTimeout(timeout);
+    List<String> names =
+        topics == null ? List.of() : topics.stream().filter(topic -> !topic.isEmpty()).toList();
+    if (isFromSnapshot && (names.isEmpty() || fromSequence != null)) {
+      throw new IllegalArgumentException("--from-snapshot needs --topics, and excludes --from");
+    }
+    if (topics == null) {
+      return settings;
+    }
+    if (recordingFile != null) {
+      throw new IllegalArgumentException("--record needs the full feed, and excludes --topics");
+    }
+    settings = settings.withTopics(names);
+    return isFromSnapshot ? settings.withStartAtLatestSnapshot() : settings;
+  }
+
   private final class Output implements FeedListener, AutoCloseable {
     final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     final CompletableFuture<Boolean> liveEnd = new CompletableFuture<>();
     volatile boolean hasUnrecordedBatch;
-    private final FeedPrinter printer = new FeedPrinter(format, System.out);
+    private final FeedPrinter printer = new FeedPrinter(format, System.out, topics != null);
     private @Nullable FeedRecordingWriter recording;
 
     Output(@Nullable Path file) throws IOException {
@@ -118,11 +149,9 @@ final class TailCommand implements Callable<Integer> {
         return;
       }
       BatchView batch = delivery.getBatch();
-      int endIndex =
-          Math.clamp(toSequence - batch.getFirstSequence() + 1, 0, batch.getRecordCount());
       try {
         recordBatch(delivery);
-        printer.printRecords(batch, delivery.getStartIndex(), endIndex, delivery.isLate());
+        printer.printDelivery(delivery, toSequence);
       } catch (IOException e) {
         completion.completeExceptionally(e);
       }

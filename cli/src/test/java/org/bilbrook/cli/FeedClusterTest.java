@@ -244,7 +244,8 @@ class FeedClusterTest {
         String text = batch.getBuffer().getStringWithoutLengthUtf8(offset, length);
         offset += length;
         if (index < batch.getOrderCount()) {
-          expected.addAll(book.matchOrder(batch.getFirstSequence() + index, 0, text));
+          book.matchOrder(batch.getFirstSequence() + index, 0, text)
+              .forEach(trade -> expected.add(trade.formatTrade()));
           hasLastOrder = text.equals("SELL 1 -999");
         } else {
           published.add(text);

@@ -15,6 +15,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.ResultCursor;
+import org.bilbrook.protocol.ResultList;
+import org.bilbrook.protocol.StreamSection;
 import org.junit.jupiter.api.Test;
 
 class FeedPrinterTest {
@@ -99,9 +102,12 @@ class FeedPrinterTest {
       writer.addRecord(5, 1000, 40, new UnsafeBuffer(payload), 0, payload.length);
     }
     var output = new ByteArrayOutputStream();
+    BatchView batch = new BatchView().wrap(buffer, 0, writer.getLength());
+    var results = new ResultList();
+    new StreamSection().mergeResults(batch, ResultList.NO_RECORDS, results);
     new FeedPrinter(format, output)
         .printRecords(
-            new BatchView().wrap(buffer, 0, writer.getLength()), 0, payloads.size(), false);
+            batch, new ResultCursor().wrap(results.getRecords()), 0, payloads.size(), false);
     return output.toString(UTF_8);
   }
 }

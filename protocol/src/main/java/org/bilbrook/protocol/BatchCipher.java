@@ -78,7 +78,12 @@ public final class BatchCipher {
 
   /** Writes {@link #DIGEST_LENGTH} bytes to {@code output}. */
   public void computeDigest(byte[] ciphertext, int length, byte[] output) {
-    sha256.update(ciphertext, 0, length);
+    computeDigest(ciphertext, 0, length, output);
+  }
+
+  /** Like {@link #computeDigest(byte[], int, byte[])}, for the bytes from {@code offset}. */
+  public void computeDigest(byte[] input, int offset, int length, byte[] output) {
+    sha256.update(input, offset, length);
     try {
       sha256.digest(output, 0, DIGEST_LENGTH);
     } catch (DigestException e) {

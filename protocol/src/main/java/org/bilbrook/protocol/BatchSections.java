@@ -18,6 +18,7 @@ final class BatchSections {
   static final int SOURCE_INDEXES = 3;
   static final int PAYLOAD_LENGTHS = 4;
   static final int TIMES = 5;
+  static final int STREAMS = 7;
 
   /** This many consecutive orders share the base of their time offsets. */
   static final int TIME_GROUP_SIZE = 16;
@@ -38,6 +39,8 @@ final class BatchSections {
   private int recordCount;
   private int modelOffset;
   private int modelLength;
+  private int streamsOffset;
+  private int streamsLength;
 
   static int countTimeGroups(int orderCount) {
     return (orderCount + TIME_GROUP_SIZE - 1) / TIME_GROUP_SIZE;
@@ -61,7 +64,7 @@ final class BatchSections {
         throw new FormatException(
             "section of type %d and length %d exceeds its batch".formatted(type, length));
       }
-      if (type <= TIMES) {
+      if (type <= STREAMS) {
         wrapSection(type, sectionOffset, sectionOffset + length);
         missingBits &= ~(1 << type);
       }
@@ -106,6 +109,14 @@ final class BatchSections {
     return modelLength;
   }
 
+  int getStreamsOffset() {
+    return streamsOffset;
+  }
+
+  int getStreamsLength() {
+    return streamsLength;
+  }
+
   int getGatewayId(int index) {
     return gatewayIds.getValue(buffer, getSourceIndex(index)) & 0xffff;
   }
@@ -145,6 +156,7 @@ final class BatchSections {
     buffer = newBuffer;
     modelOffset = offset;
     modelLength = newModelLength;
+    streamsLength = 0;
     orderCount = orders;
     recordCount = records;
   }
@@ -169,6 +181,10 @@ final class BatchSections {
       case TIMES -> {
         int next = groupTimesNs.wrapColumn(buffer, offset, limit, countTimeGroups(orderCount));
         timesNs.wrapColumn(buffer, next, limit, orderCount);
+      }
+      case STREAMS -> {
+        streamsOffset = offset;
+        streamsLength = limit - offset;
       }
       default -> {}
     }

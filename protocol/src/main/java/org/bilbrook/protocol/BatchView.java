@@ -236,6 +236,19 @@ public final class BatchView {
     return payloadsOffset;
   }
 
+  /** Returns whether a result is private or has a topic; see {@link StreamSection}. */
+  public boolean hasStreams() {
+    return getStreamsLength() > 0;
+  }
+
+  int getStreamsOffset() {
+    return sections.getStreamsOffset();
+  }
+
+  int getStreamsLength() {
+    return sections.getStreamsLength();
+  }
+
   int getSourceIndex(int index) {
     return sections.getSourceIndex(index);
   }

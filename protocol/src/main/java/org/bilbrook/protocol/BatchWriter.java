@@ -24,6 +24,11 @@ public final class BatchWriter {
 
   private final ExpandableArrayBuffer payloads = new ExpandableArrayBuffer();
 
+  /** The Streams section of the next batch. */
+  private final ExpandableArrayBuffer streams = new ExpandableArrayBuffer();
+
+  private int streamsLength;
+
   /** A hint, which {@link #sourceKeys} confirms. */
   private final short[] sourceIndexesByGateway = new short[Limits.MAX_GATEWAY_COUNT];
 
@@ -86,6 +91,7 @@ public final class BatchWriter {
     resetRecords(orderCount + resultCount);
     int sectionCount =
         Integer.signum(encodedModel.length)
+            + Integer.signum(streamsLength)
             + 3 * Integer.signum(recordCount)
             + Integer.signum(orderCount);
     buffer.putInt(offset, BatchView.FORMAT_VERSION, LITTLE_ENDIAN);
@@ -100,7 +106,7 @@ public final class BatchWriter {
     buffer.putLong(offset + BatchView.BASE_TIME_OFFSET, baseTimeNs, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.TIE_SEED_OFFSET, tieSeed, LITTLE_ENDIAN);
     writeHistoryFields(buffer, offset, 0, 0);
-    hasFixedRecords = recordCount > 0 && recordCount <= maxFixedRecordCount;
+    hasFixedRecords = recordCount > 0 && recordCount <= maxFixedRecordCount && streamsLength == 0;
     if (hasFixedRecords) {
       buffer.putInt(offset, FIXED_FORMAT_VERSION, LITTLE_ENDIAN);
       buffer.putInt(offset + BatchView.MODEL_LENGTH_OFFSET, encodedModel.length, LITTLE_ENDIAN);
@@ -114,7 +120,25 @@ public final class BatchWriter {
       buffer.putBytes(sectionsLimit, encodedModel);
       finishSection(BatchSections.MODEL, sectionsLimit + encodedModel.length);
     }
+    if (streamsLength > 0) {
+      buffer.putBytes(sectionsLimit, streams, 0, streamsLength);
+      finishSection(BatchSections.STREAMS, sectionsLimit + streamsLength);
+      streamsLength = 0;
+    }
     return this;
+  }
+
+  /** Sets the {@link StreamSection} of the batch that is started next. */
+  public void setStreams(DirectBuffer section, int sectionOffset, int length) {
+    streams.putBytes(0, section, sectionOffset, length);
+    streamsLength = length;
+  }
+
+  /** Gives the batch that is started next the labels of the results of {@code batch}. */
+  public void copyStreams(BatchView batch) {
+    if (batch.hasStreams()) {
+      setStreams(batch.getBuffer(), batch.getStreamsOffset(), batch.getStreamsLength());
+    }
   }
 
   /** Sets the epoch and the previous hash of the batch that starts at {@code offset}. */

@@ -7,6 +7,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.control.PrivateResultsRecordDecoder;
 import org.bilbrook.protocol.sbe.control.StampExtensionRecordDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,7 @@ public final class EntryView {
   private final PackedStamps packedStamps = new PackedStamps();
   private final PackedOutcomes packedOutcomes = new PackedOutcomes();
   private final UnsafeBuffer plainOutcomes = new UnsafeBuffer(new byte[0]);
+  private final UnsafeBuffer privateResults = new UnsafeBuffer(new byte[0]);
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
   private int headerLength;
@@ -252,6 +254,24 @@ public final class EntryView {
     long extension =
         extensions.capacity() == 0 ? 0 : extensions.getInt(index * Integer.BYTES, LITTLE_ENDIAN);
     return batch.getCorrectedTimeNs(index) + getStampOffsetNs(index) + (extension << Integer.SIZE);
+  }
+
+  /** Returns the batch's private results as a {@link ResultList}, until the next {@link #wrap}. */
+  public DirectBuffer getPrivateResults() {
+    privateResults.wrap(ResultList.NO_RECORDS);
+    if (hasBatch() && batch.hasStreams()) {
+      visitControlRecords(this::wrapPrivateResults);
+    }
+    return privateResults;
+  }
+
+  private void wrapPrivateResults(DirectBuffer records, int recordOffset, int length) {
+    if (MessageSchema.CONTROL_RECORD.readTemplateId(records, recordOffset, length)
+        == PrivateResultsRecordDecoder.TEMPLATE_ID) {
+      new PrivateResultsRecordDecoder()
+          .wrapAndApplyHeader(records, recordOffset, new MessageHeaderDecoder())
+          .wrapResults(privateResults);
+    }
   }
 
   private int getStampOffsetNs(int index) {

@@ -13,8 +13,9 @@ import org.agrona.MutableDirectBuffer;
 public final class OrderRecord {
   public static final int HEADER_LENGTH = 6;
 
+  static final int LENGTH_MASK = 0x7ff;
+
   private static final int PAYLOAD_LENGTH_OFFSET = 4;
-  private static final int LENGTH_MASK = 0x7ff;
 
   private OrderRecord() {}
 

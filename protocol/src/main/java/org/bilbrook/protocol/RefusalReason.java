@@ -13,7 +13,9 @@ public enum RefusalReason {
   /** Trading is halted: by an operator, after a restore, or for lack of disk space. */
   HALTED(5),
   /** An operator has suspended the firm. */
-  SUSPENDED(6);
+  SUSPENDED(6),
+  /** No firm has the name of the result's recipient. */
+  UNKNOWN_RECIPIENT(7);
 
   private static final RefusalReason[] VALUES = values();
 

@@ -20,23 +20,25 @@ import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.ResultLabel;
 
 /**
- * Reads the order as a participant, and publishes each trade exactly once without storing anything.
+ * Reads the order as a participant, and publishes each result exactly once without storing
+ * anything.
  *
- * <p>The book is a deterministic function of the feed, so trade {@code n} is always the same, and
- * it is published as gateway sequence number {@code n}. A logon fences the previous engine and
+ * <p>The market is a deterministic function of the feed, so result {@code n} is always the same,
+ * and it is published as gateway sequence number {@code n}. A logon fences the previous engine and
  * returns the first number that the log lacks, so a restarted engine replays the feed and skips the
- * trades before that number. A production engine would start from a snapshot of its book.
+ * results before that number. A production engine would start from its saved state.
  */
 public final class ExampleEngine implements FeedListener {
   private static final long BACKPRESSURE_WAIT_NS = 1_000_000;
 
-  private final OrderBook book = new OrderBook();
+  private final Market market = new Market(this::publishResult);
   private final GatewayClient publisher;
   private final BlockingQueue<String> stopReasons;
   private final long firstUnpublishedNumber;
-  private long tradeCount;
+  private long resultCount;
 
   private ExampleEngine(GatewayClient publisher, BlockingQueue<String> stopReasons) {
     this.publisher = publisher;
@@ -69,16 +71,11 @@ public final class ExampleEngine implements FeedListener {
       int length = batch.getPayloadLength(index);
       String text = batch.getBuffer().getStringWithoutLengthAscii(payloadOffset, length);
       payloadOffset += length;
-      for (String trade :
-          book.matchOrder(batch.getFirstSequence() + index, batch.getGatewayId(index), text)) {
-        if (++tradeCount >= firstUnpublishedNumber) {
-          publishTrade(trade.getBytes(US_ASCII));
-        }
-      }
+      market.applyOrder(batch.getFirstSequence() + index, batch.getGatewayId(index), text);
     }
     for (int index = batch.getOrderCount(); index < batch.getRecordCount(); index++) {
       if (batch.isSessionEnd(index)) {
-        book.cancelOrders(batch.getGatewayId(index));
+        market.cancelOrders(batch.getGatewayId(index));
       }
     }
   }
@@ -88,9 +85,12 @@ public final class ExampleEngine implements FeedListener {
     stopReasons.add("the feed ended: " + error.getMessage());
   }
 
-  private void publishTrade(byte[] trade) {
+  private void publishResult(ResultLabel label, String text) {
+    if (++resultCount < firstUnpublishedNumber) {
+      return;
+    }
     try {
-      while (publisher.submit(trade) == GatewayClient.BACKPRESSURE) {
+      while (publisher.submitResult(label, text.getBytes(US_ASCII)) == GatewayClient.BACKPRESSURE) {
         LockSupport.parkNanos(BACKPRESSURE_WAIT_NS);
       }
     } catch (GatewayException e) {
@@ -104,7 +104,7 @@ public final class ExampleEngine implements FeedListener {
 
     @Override
     public void onRefused(long gatewaySequence, RefusalReason reason) {
-      stopReasons.add("trade " + gatewaySequence + " was refused: " + reason);
+      stopReasons.add("result " + gatewaySequence + " was refused: " + reason);
     }
 
     @Override

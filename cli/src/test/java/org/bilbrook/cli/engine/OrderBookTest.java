@@ -17,7 +17,8 @@ class OrderBookTest {
     orderBook.cancelOrders(7);
 
     assertEquals(
-        List.of("TRADE buy=3 sell=2 quantity=1 price=20"), orderBook.matchOrder(3, 9, "BUY 2 30"));
+        List.of("TRADE buy=3 sell=2 quantity=1 price=20"),
+        formatTrades(orderBook.matchOrder(3, 9, "BUY 2 30")));
   }
 
   @Test
@@ -28,9 +29,10 @@ class OrderBookTest {
 
     assertEquals(
         List.of("TRADE buy=4 sell=2 quantity=5 price=-3", "TRADE buy=4 sell=1 quantity=2 price=10"),
-        book.matchOrder(4, 0, "BUY 7 12"));
+        formatTrades(book.matchOrder(4, 0, "BUY 7 12")));
     assertEquals(
-        List.of("TRADE buy=5 sell=1 quantity=3 price=10"), book.matchOrder(5, 0, "BUY 3 10"));
+        List.of("TRADE buy=5 sell=1 quantity=3 price=10"),
+        formatTrades(book.matchOrder(5, 0, "BUY 3 10")));
   }
 
   @Test
@@ -40,5 +42,9 @@ class OrderBookTest {
     for (String text : List.of("BUY 5 9", "BUY 0 10", "BUY 99999999999 10", "buy 5 10", "")) {
       assertEquals(List.of(), book.matchOrder(2, 0, text), text);
     }
+  }
+
+  private static List<String> formatTrades(List<OrderBook.Trade> trades) {
+    return trades.stream().map(OrderBook.Trade::formatTrade).toList();
   }
 }

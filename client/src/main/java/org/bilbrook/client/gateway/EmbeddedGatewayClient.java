@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.client.clock.ProbeSampler;
@@ -11,6 +12,7 @@ import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.protocol.sbe.gateway.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
 import org.bilbrook.transport.Connection;
@@ -47,6 +49,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   private final OrderBuffer orders;
   private final FrameSender sender;
   private final OutcomeReceiver outcomes;
+  private final ExpandableArrayBuffer resultBody = new ExpandableArrayBuffer(0);
 
   private GatewayState state = GatewayState.CONNECTING;
 
@@ -110,6 +113,19 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   public long submit(long stampNs, DirectBuffer payload, int offset, int length) {
     checkPayloadLength(length);
     return submitRecord(stampNs, 0, payload, offset, length);
+  }
+
+  /**
+   * Like {@link #submit(DirectBuffer, int, int)}, for a publisher's result with a topic or a
+   * recipient. It is refused as {@code UNKNOWN_RECIPIENT} if no firm has the recipient's name.
+   *
+   * @throws IllegalStateException unless the client is a publisher
+   */
+  public long submitResult(ResultLabel label, DirectBuffer payload, int offset, int length) {
+    checkResult(settings.isPublisher(), length);
+    int bodyLength = label.writeBody(resultBody, payload, offset, length);
+    return submitRecord(
+        settings.clockSource().getTimeNs(), label.getFlags(), resultBody, 0, bodyLength);
   }
 
   /** Submits a record whose {@code flags} and {@code length} are known to be valid. */
@@ -264,6 +280,14 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   long getLingerNs() {
     return sender.getLingerNs();
+  }
+
+  static void checkResult(boolean isPublisher, int length) {
+    if (!isPublisher) {
+      throw new IllegalStateException(
+          "only a client with GatewaySettings.asPublisher() submits results");
+    }
+    checkPayloadLength(length);
   }
 
   static void checkPayloadLength(int length) {

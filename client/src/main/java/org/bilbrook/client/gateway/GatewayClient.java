@@ -9,12 +9,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -62,6 +64,7 @@ public final class GatewayClient implements AutoCloseable {
 
   // Guarded by submitLock.
   private final UnsafeBuffer arrayView = new UnsafeBuffer();
+  private final ExpandableArrayBuffer resultBody = new ExpandableArrayBuffer(0);
   private long nextSequence;
 
   // Written by the client's thread.
@@ -182,6 +185,35 @@ public final class GatewayClient implements AutoCloseable {
     synchronized (submitLock) {
       arrayView.wrap(payload);
       return submit(NO_STAMP, arrayView, 0, payload.length);
+    }
+  }
+
+  /**
+   * Like {@link #submit(byte[])}, for a publisher's result with a topic or a recipient. It is
+   * refused as {@code UNKNOWN_RECIPIENT} if no firm has the recipient's name.
+   *
+   * @throws IllegalStateException unless the client is a publisher
+   */
+  public long submitResult(ResultLabel label, byte[] payload) throws GatewayException {
+    synchronized (submitLock) {
+      arrayView.wrap(payload);
+      return submitResult(label, arrayView, 0, payload.length);
+    }
+  }
+
+  /** Like {@link #submitResult(ResultLabel, byte[])}, for a part of a buffer. */
+  public long submitResult(ResultLabel label, DirectBuffer payload, int offset, int length)
+      throws GatewayException {
+    EmbeddedGatewayClient.checkResult(isPublisher, length);
+    synchronized (submitLock) {
+      if (!canAcceptOrder(payload, offset, length)) {
+        return BACKPRESSURE;
+      }
+      int bodyLength = label.writeBody(resultBody, payload, offset, length);
+      long gatewaySequence =
+          enqueueOrder(clockSource.getTimeNs(), label.getFlags(), resultBody, 0, bodyLength);
+      network.wakeup();
+      return gatewaySequence;
     }
   }
 

@@ -8,6 +8,8 @@ import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.ResultCursor;
+import org.bilbrook.protocol.StreamSection;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.MessageSeal;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
@@ -29,6 +31,9 @@ public final class BatchDecryptor {
   final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
   final CiphertextDecoder ciphertextDecoder = new CiphertextDecoder();
   final SharedBufferPool ciphertexts = new SharedBufferPool();
+  final StreamSection section = new StreamSection();
+  final ResultCursor results = new ResultCursor();
+  private final byte[] commitment = new byte[StreamSection.COMMITMENT_LENGTH];
   private final BatchCipher cipher;
   private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
   private final BatchView batch = new BatchView();
@@ -67,6 +72,16 @@ public final class BatchDecryptor {
       throw new FormatException("the key of batch " + ciphertext.getId() + " does not decrypt it");
     }
     return batch.wrap(plaintext, 0, length - BatchCipher.TAG_LENGTH);
+  }
+
+  /** Returns the digest of a result in a byte array, which is valid until the next call. */
+  byte[] computeCommitment(ResultCursor result) {
+    cipher.computeDigest(
+        result.getBuffer().byteArray(),
+        result.getRecordOffset(),
+        result.getRecordLength(),
+        commitment);
+    return commitment;
   }
 
   /** Returns the model that {@code carrier} carries, copying it only once per thread. */

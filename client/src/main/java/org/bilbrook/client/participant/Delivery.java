@@ -1,15 +1,26 @@
 package org.bilbrook.client.participant;
 
 import java.util.Objects;
+import org.agrona.DirectBuffer;
 import org.bilbrook.core.ordering.PairProbability;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.Model;
+import org.bilbrook.protocol.ResultCursor;
+import org.bilbrook.protocol.ResultList;
+import org.bilbrook.protocol.StreamSection;
 import org.jspecify.annotations.Nullable;
 
 /** One batch and the circumstances of its delivery. Valid only during the listener's call. */
 public final class Delivery {
   private final BatchView batch = new BatchView();
+  private final ResultStreams streams;
+  private final StreamSection section = new StreamSection();
+  private final ResultCursor cursor = new ResultCursor();
+  private final ResultList mergedResults = new ResultList();
+  private final ResultList deliveredResults = new ResultList();
+  private DirectBuffer attachedResults = ResultList.NO_RECORDS;
   private @Nullable PublishedModel model;
+  private long startSequence;
   private int startIndex;
   private long epoch;
   private long hash;
@@ -19,9 +30,35 @@ public final class Delivery {
   private int relayClockBoundNs;
   private long deliveryTimeNs;
 
-  Delivery() {}
+  Delivery(ResultStreams streams) {
+    this.streams = streams;
+  }
 
-  /** Returns the batch, which is byte-identical for every participant. */
+  /**
+   * Returns a cursor before the first of the results that this client can read, in sequence: the
+   * public ones, or those of its topics, and the private ones that its firm receives or has
+   * published. It omits those before the start. Each call resets the same cursor.
+   */
+  public ResultCursor getResults() {
+    DirectBuffer records = attachedResults;
+    if (!streams.isFiltered()) {
+      mergedResults.clear();
+      section.mergeResults(batch, attachedResults, mergedResults);
+      records = mergedResults.getRecords();
+    }
+    deliveredResults.clear();
+    for (cursor.wrap(records); cursor.next(); ) {
+      if (cursor.getSequence() >= startSequence && !streams.isBeforeTopicStart(cursor)) {
+        deliveredResults.appendResult(cursor);
+      }
+    }
+    return cursor.wrap(deliveredResults.getRecords());
+  }
+
+  /**
+   * Returns the batch, which is byte-identical for every participant. A private result has an empty
+   * payload there. With topics, the batch has no records.
+   */
   public BatchView getBatch() {
     return batch;
   }
@@ -98,11 +135,16 @@ public final class Delivery {
       @Nullable PublishedModel modelInForce,
       long sessionEpoch,
       long batchHash) {
+    this.startSequence = startSequence;
     epoch = sessionEpoch;
     hash = batchHash;
     batch.wrap(source.getBuffer(), source.getOffset(), source.getLength());
     startIndex = (int) Math.max(0, startSequence - source.getFirstSequence());
     model = modelInForce;
+  }
+
+  void setAttachedResults(DirectBuffer records) {
+    attachedResults = records;
   }
 
   void setTiming(PendingBatch key, boolean late, long nowNs) {

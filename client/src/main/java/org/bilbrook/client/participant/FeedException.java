@@ -21,6 +21,9 @@ public final class FeedException extends RuntimeException {
     /** The log does not continue what this client has received, as after a restore. */
     HISTORY_CHANGED,
 
+    /** A relay has omitted a result of a selected topic, or of the firm's private stream. */
+    MISSING_RESULT,
+
     /** No relay supplied the feed within the configured timeout. */
     TIMEOUT,
 

@@ -9,9 +9,11 @@ final class FeedHistory {
   /** Value of {@link #getNextBatchNumber} until a relay has located the start. */
   static final long NOT_LOCATED = 0;
 
+  final ResultStreams streams;
+
   private final BatchDecryptor decryptor;
 
-  /** {@link ParticipantSettings#LIVE_END} only until the first {@link #onLocated}. */
+  /** Below 1 only until the first {@link #onLocated}. */
   private long startSequence;
 
   /** The epoch in which the start was last located, or 0. */
@@ -25,7 +27,8 @@ final class FeedHistory {
   private long modelVersion;
   private @Nullable PublishedModel model;
 
-  FeedHistory(ParticipantSettings settings, BatchDecryptor decryptor) {
+  FeedHistory(String firm, ParticipantSettings settings, BatchDecryptor decryptor) {
+    streams = new ResultStreams(firm, settings.topics(), decryptor);
     this.decryptor = decryptor;
     startSequence = settings.startSequence();
     nextSequence = startSequence;
@@ -69,7 +72,7 @@ final class FeedHistory {
     return sessionEpoch == epoch ? null : createError(sessionEpoch, reason);
   }
 
-  /** Returns why {@code batch} cannot be the next one, or null. */
+  /** Returns why {@code batch} cannot be the next one, or null after checking off its results. */
   @Nullable FeedException verifyBatch(
       BatchView batch, PendingBatch key, long sessionEpoch, boolean isResultsOnly) {
     if (batch.getBatchNumber() != nextBatchNumber || !isContinuedBy(batch, isResultsOnly)) {
@@ -95,7 +98,7 @@ final class FeedHistory {
       return createError(
           sessionEpoch, "batch " + nextBatchNumber + " does not have the running hash in its key");
     }
-    return null;
+    return streams.advanceStreams(batch, key.results.getRecords(), startSequence);
   }
 
   /** Moves past a verified batch, and describes it in {@code delivery}. */

@@ -48,7 +48,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     }
     firm = credentials.firm();
     this.network = network;
-    history = new FeedHistory(settings, decryptor);
+    history = new FeedHistory(firm, settings, decryptor);
     reporter =
         new FeedReporter(settings, network.getClock(), history, listener, this::closeConnections);
     connector = new RelayConnector(credentials, settings, network, decryptor, history, reporter);

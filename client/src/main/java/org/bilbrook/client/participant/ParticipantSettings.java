@@ -1,8 +1,13 @@
 package org.bilbrook.client.participant;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.client.clock.SystemClockSource;
+import org.bilbrook.protocol.StreamNames;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,21 +21,34 @@ import org.jspecify.annotations.Nullable;
  * @param clockSource the host's clock; if it reports a bound, the relay can also compensate an
  *     asymmetric path
  * @param startPosition a saved position that the history must continue, or null
+ * @param topics the feed has only these topics' results and the private ones; null for all records
  */
 public record ParticipantSettings(
     long startSequence,
     Duration idleTimeout,
     Duration connectTimeout,
     ClockSource clockSource,
-    @Nullable FeedPosition startPosition) {
+    @Nullable FeedPosition startPosition,
+    @Nullable List<String> topics) {
   /** Value of {@code startSequence} that skips all released batches. */
   public static final long LIVE_END = 0;
+
+  /** Value of {@code startSequence} that starts each topic at its latest complete snapshot. */
+  public static final long LATEST_SNAPSHOT = FeedCodec.LATEST_SNAPSHOTS;
 
   private static final Duration MIN_IDLE_TIMEOUT = Duration.ofMillis(300);
 
   /** Validates the fields. */
   public ParticipantSettings {
-    if (startSequence < 0) {
+    if (topics != null) {
+      topics = List.copyOf(new LinkedHashSet<>(topics));
+      StreamNames.encodeTopics(topics);
+    }
+    if (startSequence == LATEST_SNAPSHOT && (topics == null || topics.isEmpty())) {
+      throw new IllegalArgumentException(
+          "startSequence -1, the latest snapshot, needs topics; call withTopics first");
+    }
+    if (startSequence < LATEST_SNAPSHOT) {
       throw new IllegalArgumentException("startSequence is negative: " + startSequence);
     }
     if (idleTimeout.compareTo(MIN_IDLE_TIMEOUT) < 0) {
@@ -46,6 +64,16 @@ public record ParticipantSettings(
     }
   }
 
+  /** Creates settings for all records. */
+  public ParticipantSettings(
+      long startSequence,
+      Duration idleTimeout,
+      Duration connectTimeout,
+      ClockSource clockSource,
+      @Nullable FeedPosition startPosition) {
+    this(startSequence, idleTimeout, connectTimeout, clockSource, startPosition, null);
+  }
+
   /** Creates settings without a saved position. */
   public ParticipantSettings(
       long startSequence, Duration idleTimeout, Duration connectTimeout, ClockSource clockSource) {
@@ -59,26 +87,42 @@ public record ParticipantSettings(
   }
 
   public ParticipantSettings withStartSequence(long sequence) {
-    return new ParticipantSettings(sequence, idleTimeout, connectTimeout, clockSource);
+    return new ParticipantSettings(
+        sequence, idleTimeout, connectTimeout, clockSource, null, topics);
+  }
+
+  /**
+   * Limits the feed to the results of {@code names}, which may be empty, and the private results.
+   * Batches then have no records; read {@link Delivery#getResults}.
+   */
+  public ParticipantSettings withTopics(Collection<String> names) {
+    return new ParticipantSettings(
+        startSequence, idleTimeout, connectTimeout, clockSource, startPosition, List.copyOf(names));
+  }
+
+  /** Starts each topic at its latest complete snapshot, or without one at its first result. */
+  public ParticipantSettings withStartAtLatestSnapshot() {
+    return withStartSequence(LATEST_SNAPSHOT);
   }
 
   /** Resumes after the batch whose {@link Delivery#getPosition} was saved. */
   public ParticipantSettings withStartPosition(FeedPosition position) {
     return new ParticipantSettings(
-        position.nextSequence(), idleTimeout, connectTimeout, clockSource, position);
+        position.nextSequence(), idleTimeout, connectTimeout, clockSource, position, topics);
   }
 
   public ParticipantSettings withIdleTimeout(Duration timeout) {
     return new ParticipantSettings(
-        startSequence, timeout, connectTimeout, clockSource, startPosition);
+        startSequence, timeout, connectTimeout, clockSource, startPosition, topics);
   }
 
   public ParticipantSettings withConnectTimeout(Duration timeout) {
-    return new ParticipantSettings(startSequence, idleTimeout, timeout, clockSource, startPosition);
+    return new ParticipantSettings(
+        startSequence, idleTimeout, timeout, clockSource, startPosition, topics);
   }
 
   public ParticipantSettings withClockSource(ClockSource source) {
     return new ParticipantSettings(
-        startSequence, idleTimeout, connectTimeout, source, startPosition);
+        startSequence, idleTimeout, connectTimeout, source, startPosition, topics);
   }
 }

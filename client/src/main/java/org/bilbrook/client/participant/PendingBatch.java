@@ -1,6 +1,7 @@
 package org.bilbrook.client.participant;
 
 import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.ResultList;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingBatch {
   final byte[] key = new byte[BatchCipher.KEY_LENGTH];
   final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
+  final ResultList results = new ResultList();
   @Nullable SharedBuffer ciphertext;
   boolean hasKey;
   long hash;
@@ -23,6 +25,9 @@ final class PendingBatch {
     hasKey = true;
     message.getKey(key, 0, key.length);
     message.getDigest(digest, 0, digest.length);
+    results.clear();
+    results.appendBytes(
+        message.buffer(), message.limit(), message.buffer().capacity() - message.limit());
     hash = message.hash();
     releaseTimeNs = message.releaseTimeNs();
     pathCompensationNs = message.pathCompensationNs();

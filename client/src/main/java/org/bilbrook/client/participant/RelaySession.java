@@ -74,7 +74,7 @@ final class RelaySession {
   private final NanoClock clock;
   private final RelayClock relayClock;
   private final PendingBatches pending;
-  private final Delivery delivery = new Delivery();
+  private final Delivery delivery;
   private final byte[] secret = new byte[BatchCipher.KEY_LENGTH];
   private final Connection control;
   private @Nullable Connection data;
@@ -98,6 +98,7 @@ final class RelaySession {
     this.control = control;
     this.isCandidate = isCandidate;
     history = context.history();
+    delivery = new Delivery(history.streams);
     decryptor = context.decryptor();
     clock = context.network().getClock();
     relayClock =
@@ -164,6 +165,9 @@ final class RelaySession {
     if (templateId == LocateReplyDecoder.TEMPLATE_ID && streamBatchNumber == 0) {
       var reply = codec.wrapDecoder(new LocateReplyDecoder());
       if (history.getNextBatchNumber() == FeedHistory.NOT_LOCATED) {
+        if (history.getNextSequence() == ParticipantSettings.LATEST_SNAPSHOT) {
+          history.streams.readStarts(codec);
+        }
         context.observer().onLocated(reply.sequence());
       }
       history.onLocated(reply.batchNumber(), reply.sequence());
@@ -184,7 +188,7 @@ final class RelaySession {
     reply.getSecret(secret, 0, secret.length);
     epoch = reply.epoch();
     spreadTargetNs = reply.spreadTargetNs();
-    isResultsOnly = reply.isResultsOnly() != 0;
+    isResultsOnly = reply.isResultsOnly() != 0 || history.streams.isFiltered();
     data =
         context
             .network()
@@ -193,6 +197,7 @@ final class RelaySession {
     FeedCodec codec = decryptor.codec;
     codec.sendMessage(
         data::send, codec.startMessage(new AttachEncoder()).putTicket(ticket, 0, ticket.length));
+    history.streams.sendSelection(codec, control);
     recordProgress(receiveTimeNs);
     relayClock.sendProgress(control, history.getNextBatchNumber(), receiveTimeNs);
     if (!isCandidate) {
@@ -288,6 +293,7 @@ final class RelaySession {
       return;
     }
     history.advancePast(batch, key.hash, epoch, delivery);
+    delivery.setAttachedResults(key.results.getRecords());
     long nowNs = clock.nanoTime();
     delivery.setTiming(key, relayClock.measureLateness(key, spreadTargetNs, nowNs), nowNs);
     context.observer().onBatch(delivery);

@@ -15,7 +15,8 @@ class FeedHistoryTest {
     int length =
         new BatchWriter().startBatch(buffer, 0, 1, 1, 0, new byte[0], 0, 0, 0, 0).getLength();
     BatchView batch = new BatchView().wrap(buffer, 0, length);
-    var history = new FeedHistory(ParticipantSettings.createDefault(), new BatchDecryptor());
+    var history =
+        new FeedHistory("acme", ParticipantSettings.createDefault(), new BatchDecryptor());
     history.onLocated(1, 1);
     var key = new PendingBatch();
     key.hash = batch.computeHash();

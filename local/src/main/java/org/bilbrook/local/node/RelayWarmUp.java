@@ -18,6 +18,7 @@ import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.ResultList;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
@@ -110,7 +111,7 @@ final class RelayWarmUp {
       int length = BatchView.HEADER_LENGTH + (MAX_BATCH_LENGTH >> batchNumber % 6);
       BatchWriter.writeHistoryFields(batch, 0, EPOCH, hash);
       hash = new BatchView().wrap(batch, 0, length).computeHash();
-      leader.onProposed(batchNumber, batch, 0, length);
+      leader.onProposed(batchNumber, batch, 0, length, ResultList.NO_RECORDS);
       runCycles(network, CYCLES_PER_BATCH / 2);
       leader.onCommitted(batchNumber, batchNumber);
       runCycles(network, CYCLES_PER_BATCH / 2);

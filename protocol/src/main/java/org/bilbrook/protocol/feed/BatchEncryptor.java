@@ -1,26 +1,28 @@
 package org.bilbrook.protocol.feed;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.util.random.RandomGenerator;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
-import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 
 /**
- * Encrypts a batch, and a copy that holds only its results, each under a new key. The two
- * ciphertexts travel through the relay tree as one block.
+ * Encrypts a batch, a copy that holds only its results, and any private results, each under a new
+ * key. The ciphertexts travel through the relay tree as one block, which ends with the third's
+ * length as an i32.
  */
 public final class BatchEncryptor {
-  /** Upper limit for a message that carries both ciphertexts. */
+  /** Upper limit for a message that carries a block. */
   public static final int MAX_MESSAGE_LENGTH = 2 * FeedCodec.MAX_BATCH_MESSAGE_LENGTH;
 
-  private static final byte[] NO_MODEL = new byte[0];
+  public static final int TRAILER_LENGTH = Integer.BYTES;
 
   private final RandomGenerator random;
   private final BatchCipher cipher = new BatchCipher();
   private final BatchView batch = new BatchView();
-  private final BatchWriter writer = new BatchWriter();
+  private final ResultsExtractor extractor = new ResultsExtractor();
   private final ExpandableArrayBuffer results = new ExpandableArrayBuffer();
   private final ExpandableArrayBuffer resultsCiphertext = new ExpandableArrayBuffer();
   private final ExpandableArrayBuffer ciphertexts = new ExpandableArrayBuffer();
@@ -38,9 +40,11 @@ public final class BatchEncryptor {
    * Encrypts the batch at the start of {@code plaintext}, and sets the fields of {@code treeKey}
    * that describe it, except for the digests.
    *
-   * @return the length of both ciphertexts in {@link #getCiphertexts}
+   * @param privateLength the length of the private results that follow the batch
+   * @return the length of the block in {@link #getCiphertexts}
    */
-  public int encryptBatch(ExpandableArrayBuffer plaintext, int length, TreeKeyEncoder treeKey) {
+  public int encryptBatch(
+      ExpandableArrayBuffer plaintext, int length, int privateLength, TreeKeyEncoder treeKey) {
     batch.wrap(plaintext, 0, length);
     fullLength = encryptPart(plaintext, length, ciphertexts);
     treeKey
@@ -50,10 +54,23 @@ public final class BatchEncryptor {
         .nextSequence(batch.getNextSequence())
         .fullLength(fullLength)
         .putKey(key, 0, key.length);
-    resultsLength = encryptPart(results, extractResults(), resultsCiphertext);
+    resultsLength =
+        encryptPart(results, extractor.extractResults(batch, results), resultsCiphertext);
     treeKey.putResultsKey(key, 0, key.length);
     ciphertexts.putBytes(fullLength, resultsCiphertext, 0, resultsLength);
-    return fullLength + resultsLength;
+    int trailerOffset = fullLength + resultsLength;
+    if (privateLength > 0) {
+      results.putBytes(0, plaintext, length, privateLength);
+      ciphertexts.checkLimit(trailerOffset + privateLength + BatchCipher.TAG_LENGTH);
+      random.nextBytes(key);
+      cipher.encryptBatch(
+          key, results.byteArray(), privateLength, ciphertexts.byteArray(), trailerOffset);
+      trailerOffset += privateLength + BatchCipher.TAG_LENGTH;
+      treeKey.putPrivateKey(key, 0, key.length);
+    }
+    treeKey.privateLength(trailerOffset - fullLength - resultsLength);
+    ciphertexts.putInt(trailerOffset, trailerOffset - fullLength - resultsLength, LITTLE_ENDIAN);
+    return trailerOffset + TRAILER_LENGTH;
   }
 
   /** Sets the digests of the last batch. They take ten times as long as its encryption. */
@@ -76,39 +93,5 @@ public final class BatchEncryptor {
     cipher.encryptBatch(key, input.byteArray(), length, output.byteArray(), 0);
 
     return outputLength;
-  }
-
-  /** Omits the random tie seed too, without which the running hash says nothing about an order. */
-  private int extractResults() {
-    int orderCount = batch.getOrderCount();
-    int recordCount = batch.getRecordCount();
-    writer.startBatch(
-        results,
-        0,
-        batch.getBatchNumber(),
-        batch.getFirstSequence() + orderCount,
-        0,
-        NO_MODEL,
-        batch.getBaseTimeNs(),
-        0,
-        0,
-        recordCount - orderCount);
-    BatchWriter.writeHistoryFields(results, 0, batch.getEpoch(), batch.getPreviousHash());
-    int payloadOffset = batch.getFirstPayloadOffset();
-    for (int index = 0; index < orderCount && recordCount > orderCount; index++) {
-      payloadOffset += batch.getPayloadLength(index);
-    }
-    for (int index = orderCount; index < recordCount; index++) {
-      int payloadLength = batch.getPayloadLength(index);
-      writer.addRecord(
-          batch.getGatewayId(index),
-          batch.getBaseTimeNs(),
-          batch.getDeclaredBoundNs(index),
-          batch.getBuffer(),
-          payloadOffset,
-          payloadLength);
-      payloadOffset += payloadLength;
-    }
-    return writer.getLength();
   }
 }

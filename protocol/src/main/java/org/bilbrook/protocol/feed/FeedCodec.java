@@ -38,6 +38,12 @@ public final class FeedCodec {
   /** Value of a release position before a leader has published one. */
   public static final long UNKNOWN_BATCH_NUMBER = -1;
 
+  /** In place of a sequence number to locate: the latest snapshots of the selected topics. */
+  public static final long LATEST_SNAPSHOTS = -1;
+
+  /** Upper limit for a participant's messages after its logon, which may select many topics. */
+  public static final int MAX_SELECTION_LENGTH = 1 << 20;
+
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final UnsafeBuffer message = new UnsafeBuffer();
@@ -72,6 +78,19 @@ public final class FeedCodec {
   /** Returns the offset in {@link #getMessage} of the bytes after the fixed fields. */
   public int getBodyOffset() {
     return HEADER_LENGTH + headerDecoder.blockLength();
+  }
+
+  /** Appends bytes to the body of a message that was started here. */
+  public void appendBody(MessageEncoderFlyweight encoder, DirectBuffer body) {
+    sendBuffer.putBytes(encoder.limit(), body, 0, body.capacity());
+    encoder.limit(encoder.limit() + body.capacity());
+  }
+
+  /** Returns a copy of the bytes after the fixed fields of the last message read. */
+  public DirectBuffer copyBody() {
+    byte[] body = new byte[getBodyLength()];
+    message.getBytes(getBodyOffset(), body);
+    return new UnsafeBuffer(body);
   }
 
   public int getBodyLength() {

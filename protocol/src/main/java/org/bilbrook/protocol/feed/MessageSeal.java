@@ -18,14 +18,15 @@ public final class MessageSeal {
   private final FeedCodec codec = new FeedCodec();
   private final SealedEncoder encoder = new SealedEncoder();
   private final SealedDecoder decoder = new SealedDecoder();
-  private final byte[] input = new byte[FeedCodec.MAX_CONTROL_MESSAGE_LENGTH];
-  private final byte[] output = new byte[FeedCodec.MAX_CONTROL_MESSAGE_LENGTH];
   private final byte[] nonce = new byte[BatchCipher.NONCE_LENGTH];
   private final UnsafeBuffer result = new UnsafeBuffer();
+  private byte[] input = new byte[FeedCodec.MAX_CONTROL_MESSAGE_LENGTH];
+  private byte[] output = new byte[FeedCodec.MAX_CONTROL_MESSAGE_LENGTH];
   private long nextNonce;
 
   /** Returns the {@code Sealed} message for the first {@code length} bytes of {@code message}. */
   public DirectBuffer sealMessage(byte[] secret, DirectBuffer message, int length) {
+    ensureCapacity(BODY_OFFSET + length + BatchCipher.TAG_LENGTH);
     codec.startMessage(encoder).nonce(nextNonce++);
     codec.getSendBuffer().getBytes(FeedCodec.HEADER_LENGTH, nonce, 0, Long.BYTES);
     codec.getSendBuffer().getBytes(0, output, 0, BODY_OFFSET);
@@ -41,9 +42,7 @@ public final class MessageSeal {
    * @throws FormatException if the message was altered or belongs to another session
    */
   public DirectBuffer unsealMessage(byte[] secret, DirectBuffer buffer, int offset, int length) {
-    if (length > input.length) {
-      throw new FormatException("Sealed length " + length + " exceeds " + input.length);
-    }
+    ensureCapacity(length);
     codec.readMessage(decoder, buffer, offset, length);
     codec.getMessage().getBytes(FeedCodec.HEADER_LENGTH, nonce, 0, Long.BYTES);
     int bodyLength = codec.getBodyLength();
@@ -53,5 +52,12 @@ public final class MessageSeal {
     }
     result.wrap(output, 0, bodyLength - BatchCipher.TAG_LENGTH);
     return result;
+  }
+
+  private void ensureCapacity(int length) {
+    if (length > input.length) {
+      input = new byte[2 * length];
+      output = new byte[2 * length];
+    }
   }
 }

@@ -7,11 +7,15 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
+import org.bilbrook.protocol.ResultBody;
 import org.bilbrook.protocol.sbe.gateway.FrameDecoder;
 
 /** A validated frame, which refers to the receive buffer. Mutable and reused. */
 final class Frame {
   private final FrameDecoder decoder = new FrameDecoder();
+
+  private final ResultBody resultBody = new ResultBody();
+  private boolean hasResults;
 
   final Probe probe = new Probe();
   DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
@@ -36,7 +40,8 @@ final class Frame {
   long maxInversionNs;
 
   /** Decodes a message and checks every record's length, or throws {@link FormatException}. */
-  void decode(DirectBuffer message, int offset, int length) {
+  void decode(DirectBuffer message, int offset, int length, boolean isPublisher) {
+    hasResults = isPublisher;
     int templateId = GatewayMessages.readTemplateId(message, offset, length);
     if (templateId != FrameDecoder.TEMPLATE_ID) {
       throw new FormatException("templateId is " + templateId + ", expected a Frame");
@@ -58,7 +63,13 @@ final class Frame {
   }
 
   private void checkFlags() {
-    if (flags != 0) {
+    if (hasResults) {
+      for (int position = recordsOffset;
+          position < recordsOffset + recordsLength;
+          position += OrderRecord.getRecordLength(buffer, position)) {
+        resultBody.wrapRecord(buffer, position);
+      }
+    } else if (flags != 0) {
       throw new FormatException("a payloadLength has the unknown flags 0x%x".formatted(flags));
     }
   }
@@ -92,7 +103,7 @@ final class Frame {
         throw new FormatException("the frame ends before order " + index + " of " + orderCount);
       }
       int payloadLength = OrderRecord.getPayloadLength(buffer, position);
-      if (payloadLength > Limits.MAX_PAYLOAD_LENGTH) {
+      if (payloadLength > Limits.MAX_PAYLOAD_LENGTH && !hasResults) {
         throw new FormatException(
             "payloadLength is " + payloadLength + ", above " + Limits.MAX_PAYLOAD_LENGTH);
       }

@@ -71,7 +71,7 @@ final class FrameReceiver implements DatagramHandler {
         return;
       }
 
-      frame.decode(buffer, offset, length);
+      frame.decode(buffer, offset, length, session.isPublisher());
       if (session.canSkip) {
         sessions.switchStream(session, frame.firstGatewaySequence, nowNs);
       }
@@ -112,7 +112,7 @@ final class FrameReceiver implements DatagramHandler {
       return;
     }
     try {
-      frame.decode(datagram, DatagramCipher.HEADER_LENGTH, messageLength);
+      frame.decode(datagram, DatagramCipher.HEADER_LENGTH, messageLength, session.isPublisher());
       if (session.datagrams.checkDelay(frame.probe.getMonotonicNs(), nowNs, toleranceNs)) {
         requestStream(session);
       }

@@ -2,8 +2,12 @@ package org.bilbrook.server.relay;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.ResultList;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.release.TopicStarts;
 import org.bilbrook.server.node.time.MarketClock;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,8 @@ final class BatchReader {
   private @Nullable Fetch fetch;
   private ArrayDeque<SpoolEntry> history = new ArrayDeque<>();
   private @Nullable FetchResult failure;
+  private DirectBuffer topics = ResultList.NO_RECORDS;
+  private @Nullable TopicStarts topicStarts;
   private long awaitedBatchNumber = -1;
   private long waitStartNs;
   private long retryTimeNs;
@@ -51,6 +57,15 @@ final class BatchReader {
   /** Returns the batch that holds {@code sequence}, or 0 until it is known or after a failure. */
   long locateSequence(long sequence, long nowNs) {
     return pollFetch(0, sequence, nowNs);
+  }
+
+  /** Returns where {@code names} start, or null until it is known or after a failure. */
+  @Nullable TopicStarts locateTopics(DirectBuffer names, long nowNs) {
+    topics = names;
+    if (topicStarts == null) {
+      pollFetch(0, FeedCodec.LATEST_SNAPSHOTS, nowNs);
+    }
+    return topicStarts;
   }
 
   /** Returns why the last read cannot succeed here, or null, and clears it. */
@@ -100,6 +115,7 @@ final class BatchReader {
     if (current == null) {
       if (nowNs - retryTimeNs >= 0) {
         fetch = new Fetch(spool, batchNumber, sequence);
+        fetch.topics = sequence == FeedCodec.LATEST_SNAPSHOTS ? topics : ResultList.NO_RECORDS;
         fetcher.submitFetch(fetch);
       }
       return 0;
@@ -111,6 +127,7 @@ final class BatchReader {
     fetch = null;
     if (result.status() == Status.OK) {
       history = current.entries;
+      topicStarts = current.topicStarts;
       return result.nextBatchNumber();
     }
     boolean isFinal =

@@ -1,10 +1,14 @@
 package org.bilbrook.server.relay;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.bilbrook.protocol.feed.BatchEncryptor;
 
 /**
- * The encrypted batch, followed by its encrypted results.
+ * The encrypted batch, followed by its encrypted results and private results; see {@link
+ * BatchEncryptor}.
  *
  * @param id distinguishes the proposals of one batch number; 0 if it was read from a log
  * @param arrivalTimeNs market time at which the relay had all of it
@@ -16,7 +20,19 @@ record Ciphertext(
   }
 
   int getLength(boolean isResultsOnly) {
-    return isResultsOnly ? totalLength - fullLength : fullLength;
+    return isResultsOnly ? getResultsLength() - getPrivateLength() : fullLength;
+  }
+
+  /** Returns the length that the trailer states, which the key has yet to confirm. */
+  int getPrivateLength() {
+    int maxLength = getResultsLength();
+    return maxLength == 0
+        ? 0
+        : Math.clamp(buffer.getInt(offset + fullLength + maxLength, LITTLE_ENDIAN), 0, maxLength);
+  }
+
+  private int getResultsLength() {
+    return Math.max(0, totalLength - fullLength - BatchEncryptor.TRAILER_LENGTH);
   }
 
   /** Returns a copy at {@code targetOffset} of {@code target}. */

@@ -32,6 +32,9 @@ final class ControlConnection implements ConnectionHandler {
   /** A client sends about 10 messages a second; far more would take time from other firms' keys. */
   private static final int MAX_MESSAGE_COUNT_PER_SECOND = 500;
 
+  /** A long list of topics takes the time of many messages, and counts as many. */
+  private static final int BYTES_PER_COUNTED_MESSAGE = 4 << 10;
+
   /** Keeps a client that ignores requests from using up those of others. */
   private static final long RETURN_REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -58,6 +61,7 @@ final class ControlConnection implements ConnectionHandler {
     this.owner = owner;
     this.connection = connection;
     this.firm = firm;
+    connection.setMaxMessageLength(FeedCodec.MAX_SELECTION_LENGTH);
     endpoints = owner.getEndpoints(firm);
     ratePeriodStartNs = context.node.getMonotonicTimeNs();
     nextReturnRequestTimeNs = ratePeriodStartNs;
@@ -104,8 +108,7 @@ final class ControlConnection implements ConnectionHandler {
   /** Adopts the firm's entry in {@code registry}, or closes if that no longer permits the feed. */
   void revalidateFirm(FirmRegistry registry) {
     Firm current = registry.revalidateFirm(firm);
-    boolean isResultsOnly =
-        session == null ? !firm.hasRole(FirmRole.PARTICIPANT) : session.writer.isResultsOnly();
+    boolean isResultsOnly = !firm.hasRole(FirmRole.PARTICIPANT);
     if (current == null
         || !current.hasRole(isResultsOnly ? FirmRole.RESULTS : FirmRole.PARTICIPANT)) {
       reject(
@@ -124,7 +127,7 @@ final class ControlConnection implements ConnectionHandler {
   @Override
   public void onMessage(
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-    limitMessageRate(receiveTimeNs);
+    limitMessageRate(1 + length / BYTES_PER_COUNTED_MESSAGE, receiveTimeNs);
     unansweredStatusCount = 0;
     FeedCodec codec = context.codec;
     try {
@@ -161,12 +164,13 @@ final class ControlConnection implements ConnectionHandler {
     }
   }
 
-  private void limitMessageRate(long nowNs) {
+  private void limitMessageRate(int messageCount, long nowNs) {
     if (nowNs - ratePeriodStartNs > TimeUnit.SECONDS.toNanos(1)) {
       ratePeriodStartNs = nowNs;
       periodMessageCount = 0;
     }
-    if (++periodMessageCount > MAX_MESSAGE_COUNT_PER_SECOND) {
+    periodMessageCount += messageCount;
+    if (periodMessageCount > MAX_MESSAGE_COUNT_PER_SECOND) {
       throw new FormatException(
           "more than " + MAX_MESSAGE_COUNT_PER_SECOND + " messages in one second");
     }

@@ -1,6 +1,7 @@
 package org.bilbrook.server.relay;
 
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.LocateDecoder;
@@ -9,6 +10,7 @@ import org.bilbrook.protocol.sbe.feed.SubscribeDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.release.ByteRateLimit;
 import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.release.TopicStarts;
 import org.bilbrook.server.node.time.MarketClock;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +70,16 @@ final class FeedStream {
     replayLimit = context.getReplayLimit(firmId);
   }
 
+  void onSelectTopics(DirectBuffer topics) {
+    if (state != State.IDLE) {
+      throw new FormatException("SelectTopics in state " + state);
+    }
+    writer.selectTopics(topics);
+  }
+
   void onLocate(LocateDecoder message) {
-    if (state != State.IDLE || message.sequence() < 0) {
+    long minSequence = writer.getTopics().capacity() > 0 ? FeedCodec.LATEST_SNAPSHOTS : 0;
+    if (state != State.IDLE || message.sequence() < minSequence) {
       throw new FormatException(
           "Locate with sequence " + message.sequence() + " in state " + state);
     }
@@ -214,7 +224,23 @@ final class FeedStream {
         : null;
   }
 
+  /** A replica may know of a snapshot whose batch is not released, which no firm may learn of. */
+  private void locateSnapshots(long nowNs) {
+    TopicStarts starts =
+        hasHeardFromLeader() ? reader.locateTopics(writer.getTopics(), nowNs) : null;
+    if (starts != null
+        && starts.lastBatchNumber() <= spool.getReleasedBatchNumber()
+        && writer.writeLocateReply(
+            starts.batchNumber(), starts.sequence(), starts.topicSequences())) {
+      state = State.IDLE;
+    }
+  }
+
   private void locateStart(long nowNs) {
+    if (startSequence == FeedCodec.LATEST_SNAPSHOTS) {
+      locateSnapshots(nowNs);
+      return;
+    }
     if (startBatchNumber <= 0) {
       startBatchNumber =
           startSequence == 0 ? locateLiveEnd(nowNs) : reader.locateSequence(startSequence, nowNs);
@@ -335,7 +361,7 @@ final class FeedStream {
       }
       int length = entry.requireCiphertext().getLength(writer.isResultsOnly());
       replayLimit.chargeBytes(writer.wasLastKeyReplayed() ? length : 0, nowNs);
-      turnLength += length + KEY_COST_BYTES;
+      turnLength += length + entry.requireKey().privateLength() + KEY_COST_BYTES;
       nextBatchNumber++;
     }
     recordReplay(firstBatchNumber, marketTimeNs);

@@ -5,6 +5,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.ResultList;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.CiphertextEncoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatEncoder;
@@ -33,7 +34,7 @@ final class FeedWriter {
 
   private final WorkerContext context;
   private final Connection control;
-  private final boolean isResultsOnly;
+  private final SessionView view;
   private final byte[] secret = new byte[BatchCipher.KEY_LENGTH];
 
   /**
@@ -44,6 +45,7 @@ final class FeedWriter {
 
   private @Nullable Connection data;
   private Runnable ticketRevocation = () -> {};
+  private boolean isResultsOnly;
   private boolean isDetached;
   private long sentBytes;
   private long probeMonotonicNs;
@@ -53,7 +55,8 @@ final class FeedWriter {
   private boolean wasLastKeyLate;
   private boolean wasLastKeyReplayed;
 
-  FeedWriter(WorkerContext context, Connection control, boolean isResultsOnly) {
+  FeedWriter(WorkerContext context, Connection control, boolean isResultsOnly, SessionView view) {
+    this.view = view;
     this.context = context;
     this.control = control;
     this.isResultsOnly = isResultsOnly;
@@ -76,14 +79,30 @@ final class FeedWriter {
     context.codec.sendMessage(control::send, reply);
   }
 
+  /** Limits the session to the encoded {@code topics} and to its private results. */
+  void selectTopics(DirectBuffer topics) {
+    view.selectTopics(topics);
+    isResultsOnly = true;
+  }
+
+  DirectBuffer getTopics() {
+    return view.getTopics();
+  }
+
   void writeLocateReply(long batchNumber, long sequence) {
-    context.codec.sendMessage(
-        control::send,
+    writeLocateReply(batchNumber, sequence, ResultList.NO_RECORDS);
+  }
+
+  /** Returns false if the control connection's queue is full. */
+  boolean writeLocateReply(long batchNumber, long sequence, DirectBuffer topicSequences) {
+    var reply =
         context
             .codec
             .startMessage(new LocateReplyEncoder())
             .batchNumber(batchNumber)
-            .sequence(sequence));
+            .sequence(sequence);
+    context.codec.appendBody(reply, topicSequences);
+    return context.codec.sendMessage(control::send, reply);
   }
 
   void rejectSession(Status status, String reason) {
@@ -95,7 +114,8 @@ final class FeedWriter {
 
   /** Sends a ciphertext ahead of its key, unless it is short or the socket is full. */
   boolean sendAhead(long batchNumber, Ciphertext ciphertext) {
-    if (ciphertext.getLength(isResultsOnly) <= FeedCodec.MAX_INLINE_LENGTH
+    if (view.isFiltered()
+        || ciphertext.getLength(isResultsOnly) <= FeedCodec.MAX_INLINE_LENGTH
         || !writeCiphertext(batchNumber, ciphertext)) {
       return false;
     }
@@ -107,7 +127,12 @@ final class FeedWriter {
   }
 
   /** Queues a key, after its ciphertext unless that was sent ahead; false if the socket is full. */
-  boolean writeBatch(SpoolEntry entry, long marketTimeNs, int compensationNs, boolean isModelOnly) {
+  boolean writeBatch(
+      SpoolEntry stored, long marketTimeNs, int compensationNs, boolean isModelOnly) {
+    SpoolEntry entry = view.selectEntry(stored);
+    if (entry == null) {
+      return false;
+    }
     Ciphertext ciphertext = entry.requireCiphertext();
     long endPosition = takeEndPosition(entry.batchNumber(), ciphertext.id());
     boolean wasSentAhead = endPosition > 0;
@@ -118,6 +143,7 @@ final class FeedWriter {
     }
     KeyEncoder message = encodeKey(entry.requireKey(), marketTimeNs, compensationNs);
     message.flags().modelOnly(isModelOnly);
+    view.appendResults(message);
     boolean isBehindData = wasSentAhead && sentBytes - endPosition > MAX_LENGTH_BEFORE_KEY;
     if (!isBehindData || !control.send(message.buffer(), 0, message.limit())) {
       writeSealed(data, message);

@@ -3,9 +3,13 @@ package org.bilbrook.server.relay;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.bilbrook.protocol.ResultList;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.release.FetchResult;
 import org.bilbrook.server.node.release.ReleasePosition;
+import org.bilbrook.server.node.release.TopicStarts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +53,12 @@ final class Fetch {
 
   /** For the fetch thread: the request for an earlier {@link #reference}, at most one. */
   @Nullable Fetch referenceFetch;
+
+  /** With {@link FeedCodec#LATEST_SNAPSHOTS}, the encoded topics. */
+  DirectBuffer topics = ResultList.NO_RECORDS;
+
+  /** Their starts. The worker may use them once {@link #result} is set. */
+  @Nullable TopicStarts topicStarts;
 
   boolean canChangeReference = true;
 

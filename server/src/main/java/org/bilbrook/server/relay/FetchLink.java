@@ -11,10 +11,12 @@ import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.FetchEndDecoder;
 import org.bilbrook.protocol.sbe.feed.FetchRequestEncoder;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.TopicStartsDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.release.ChildRelays;
 import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.release.TopicStarts;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -36,6 +38,7 @@ final class FetchLink implements ConnectionHandler {
   private final List<SpoolEntry> entries = new ArrayList<>();
 
   private @Nullable Fetch fetch;
+  private @Nullable TopicStarts topicStarts;
   private long startTimeNs;
   private boolean hasFailed;
 
@@ -99,6 +102,7 @@ final class FetchLink implements ConnectionHandler {
         .releasedHash(request.reference.hash())
         .releasedTerm(request.leaderTerm)
         .isGap((short) (request.isGap ? 1 : 0));
+    codec.appendBody(message, request.topics);
     codec.sendMessage(link::send, message);
     link.restartIdleTimer();
     link.setIdleTimeoutNs(ChildRelays.IDLE_TIMEOUT_NS);
@@ -124,6 +128,9 @@ final class FetchLink implements ConnectionHandler {
               end.nextBatchNumber(),
               FeedCodec.readField(end::reason),
               end.firstSequence()));
+    } else if (templateId == TopicStartsDecoder.TEMPLATE_ID) {
+      var message = codec.wrapDecoder(new TopicStartsDecoder());
+      topicStarts = FeedCodec.readField(() -> TopicStarts.decodeMessage(message));
     } else {
       storeBatch(fetch, SpoolEntry.copyKey(codec.wrapDecoder(keyDecoder)));
     }
@@ -165,10 +172,12 @@ final class FetchLink implements ConnectionHandler {
       hasFailed = result.status() != Status.OK;
       if (!hasFailed && fetch.result == null) {
         fetch.entries.addAll(entries);
+        fetch.topicStarts = topicStarts;
         fetch.result = result;
       }
     }
     entries.clear();
+    topicStarts = null;
     fetch = null;
     link.setIdleTimeoutNs(Long.MAX_VALUE);
   }

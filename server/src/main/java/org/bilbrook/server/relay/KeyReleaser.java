@@ -91,6 +91,7 @@ final class KeyReleaser {
     for (; entry != null; entry = findOverlappingEntry()) {
       data.finishRound(nextBatchNumber++);
       SendPlan plan = sparePlans.isEmpty() ? new SendPlan() : sparePlans.removeLast();
+      context.results.prepareBatch(entry);
       plan.preparePlan(entry, sessions, spool.getReleasedBatchNumber());
       plans.add(plan);
       nowNs = readTimeNs();

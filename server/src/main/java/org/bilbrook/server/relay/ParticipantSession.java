@@ -5,6 +5,7 @@ import org.bilbrook.core.clock.Probe;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.LocateDecoder;
 import org.bilbrook.protocol.sbe.feed.ProgressDecoder;
+import org.bilbrook.protocol.sbe.feed.SelectTopicsDecoder;
 import org.bilbrook.protocol.sbe.feed.SubscribeDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.server.node.admin.Firm;
@@ -26,6 +27,7 @@ final class ParticipantSession {
 
   private final WorkerContext context;
   private final Spool spool;
+  private final SessionView view;
   private Firm firm;
   private long lastReportTimeNs;
   private long reportedLagNs;
@@ -39,7 +41,8 @@ final class ParticipantSession {
     this.context = context;
     this.spool = spool;
     this.firm = firm;
-    writer = new FeedWriter(context, control, !firm.hasRole(FirmRole.PARTICIPANT));
+    view = new SessionView(context.results, spool, firm);
+    writer = new FeedWriter(context, control, !firm.hasRole(FirmRole.PARTICIPANT), view);
     path = new PathCompensation(context.node.settings());
     stream = new FeedStream(context, spool, writer, path, firm.id());
     path.updateCompensation(firm, context.state.zoneDelays);
@@ -53,6 +56,7 @@ final class ParticipantSession {
 
   void setFirm(Firm current) {
     firm = current;
+    view.setFirm(current);
   }
 
   /** Returns whether the participant receives batches at their release times, or nearly. */
@@ -99,6 +103,7 @@ final class ParticipantSession {
     FeedCodec codec = context.codec;
     switch (templateId) {
       case LocateDecoder.TEMPLATE_ID -> stream.onLocate(codec.wrapDecoder(new LocateDecoder()));
+      case SelectTopicsDecoder.TEMPLATE_ID -> stream.onSelectTopics(codec.copyBody());
       case SubscribeDecoder.TEMPLATE_ID ->
           stream.onSubscribe(codec.wrapDecoder(new SubscribeDecoder()));
       default -> onProgress(codec.wrapDecoder(context.progressDecoder), receiveTimeNs);

@@ -1,12 +1,8 @@
 package org.bilbrook.server.relay;
 
-import java.util.Arrays;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
-import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.Status;
-import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 import org.bilbrook.server.node.release.FetchResult;
 import org.bilbrook.server.node.release.FetchServer;
@@ -24,10 +20,7 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpoolKeeper.class);
 
   private final RelayState state;
-  private final BatchCipher cipher = new BatchCipher();
-  private final ExpandableArrayBuffer content = new ExpandableArrayBuffer();
-  private final byte[] actualDigest = new byte[BatchCipher.DIGEST_LENGTH];
-  private final byte[] expectedDigest = new byte[BatchCipher.DIGEST_LENGTH];
+  private final BlockDecryptor decryptor = new BlockDecryptor();
   private final TreeKeyEncoder header = new FeedCodec().startMessage(new TreeKeyEncoder());
   private long verifiedEpoch;
   private long verifiedBatchNumber;
@@ -53,7 +46,7 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
     while (verifiedBatchNumber < lastBatchNumber) {
       SpoolEntry entry = spool.getCompleteEntry(++verifiedBatchNumber);
       if (entry != null) {
-        if (!hasExpectedDigest(entry, false) || !hasExpectedDigest(entry, true)) {
+        if (!decryptor.isAuthentic(entry)) {
           LOGGER.warn("The ciphertext of batch {} was altered in transit", entry.batchNumber());
           spool.removeCiphertext(entry);
         }
@@ -102,21 +95,5 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
   @Override
   public FetchResult locateSequence(long sequence, long lastBatchNumber, long releasedTerm) {
     return FetchResult.createFailure(Status.UNAVAILABLE, "only replicas locate sequence numbers");
-  }
-
-  private boolean hasExpectedDigest(SpoolEntry entry, boolean isResultsOnly) {
-    Ciphertext ciphertext = entry.requireCiphertext();
-    int length = ciphertext.getLength(isResultsOnly);
-    content.putBytes(0, ciphertext.buffer(), ciphertext.getOffset(isResultsOnly), length);
-    cipher.computeDigest(content.byteArray(), length, actualDigest);
-    entry
-        .requireKey()
-        .buffer()
-        .getBytes(
-            isResultsOnly
-                ? TreeKeyDecoder.resultsDigestEncodingOffset()
-                : TreeKeyDecoder.digestEncodingOffset(),
-            expectedDigest);
-    return Arrays.equals(expectedDigest, actualDigest);
   }
 }

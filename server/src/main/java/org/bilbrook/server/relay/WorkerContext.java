@@ -25,6 +25,7 @@ final class WorkerContext {
   final TreeNode node;
   final RelayState state;
   final BatchFetcher fetcher;
+  final ResultCache results;
   final DeliveryRecorder recorder = new DeliveryRecorder();
   final FeedCodec codec = new FeedCodec();
   final KeyEncoder keyEncoder = new KeyEncoder();
@@ -51,6 +52,7 @@ final class WorkerContext {
     this.node = node;
     this.state = state;
     this.fetcher = fetcher;
+    results = new ResultCache(node.random());
   }
 
   /** Returns the limit that all of a firm's connections to this worker share. */

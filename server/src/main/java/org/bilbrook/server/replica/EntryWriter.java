@@ -99,6 +99,9 @@ final class EntryWriter {
     if (!hasFinishedEntry) {
       control.writeLeadership(identity);
     }
+    if (batchLength > 0) {
+      control.writePrivateResults(merger.getPrivateResults());
+    }
     merger.writeConfirmations(control);
     sessions.writeChanges(control);
     halt.writeChanges(control, merger.hasOrders());

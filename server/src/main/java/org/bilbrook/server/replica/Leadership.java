@@ -13,6 +13,7 @@ import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.merge.ModelUpdater;
 import org.bilbrook.server.replica.merge.OrderMerger;
 import org.bilbrook.server.replica.merge.PublishableModel;
+import org.bilbrook.server.replica.merge.ResultLabeler;
 import org.bilbrook.server.replica.metrics.SequencerCounters;
 import org.bilbrook.server.replica.session.IngressMeter;
 import org.bilbrook.server.replica.session.LeaderSessions;
@@ -113,7 +114,9 @@ final class Leadership {
             state.getOutcomes()::getNextGatewaySequence,
             model,
             services.random(),
-            services.orderingExecutor());
+            services.orderingExecutor(),
+            new ResultLabeler(
+                state.getStreams().copyTable(), state::resolveRecipient, services.random()));
     state.getSplitTieSeed().ifPresent(merger::continueSplitTie);
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
@@ -202,7 +205,11 @@ final class Leadership {
     boolean isAppended = entryLength > 0 && log.append(term, entry, 0, entryLength);
     if (isBatchUndistributed) {
       distributor.onProposed(
-          writer.getLastBatchNumber(), entry, EntryView.HEADER_LENGTH, writer.getBatchLength());
+          writer.getLastBatchNumber(),
+          entry,
+          EntryView.HEADER_LENGTH,
+          writer.getBatchLength(),
+          merger.getPrivateResults());
     }
     if (!isAppended) {
       return 0;

@@ -361,6 +361,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
 
   private void publishState() {
     document = state.getDocument();
+    services.distributor().setTopicIndex(state.getStreams());
     rollbackDetector.setAppliedLineage(state.getLineage());
     counters.committedSequence.setRelease(state.getNextSequence() - 1);
     HaltCause cause = state.getTradingDecision().findHaltCause(services.log());

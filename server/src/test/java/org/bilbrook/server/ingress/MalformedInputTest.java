@@ -44,6 +44,7 @@ class MalformedInputTest {
   @Test
   void namesTheDefectOfFrame() {
     assertFrameError(it -> it.createFrame(1025), "payloadLength is 1025");
+    assertFrameError(it -> it.createFrame(10).putShort(92, (short) 0x200a), "flags 0x2000");
     assertFrameError(it -> it.createFrame(10).limit(98), "1 orders take 16 bytes");
     assertFrameError(it -> it.createFrame(10).putShort(84, (short) 2), "ends before order 1 of 2");
     assertFrameError(it -> it.createFrame(10).putLong(8, 5), "is 5, expected 1");

@@ -54,7 +54,7 @@ class ProtocolVectorTest {
   void decodesFrame() throws IOException {
     UnsafeBuffer message = readVector("Frame");
     var frame = new Frame();
-    frame.decode(message, 0, message.capacity());
+    frame.decode(message, 0, message.capacity(), false);
 
     Probe probe = frame.probe;
     assertEquals(
@@ -92,7 +92,7 @@ class ProtocolVectorTest {
     UnsafeBuffer message = extendBlock(readVector("Frame"));
     var frame = new Frame();
 
-    frame.decode(message, 0, message.capacity());
+    frame.decode(message, 0, message.capacity(), false);
 
     assertEquals(1005, frame.baseStampNs + frame.minTimeOffsetNs);
     assertEquals("t0", Logon.decode(logon, 0, logon.capacity()).token());

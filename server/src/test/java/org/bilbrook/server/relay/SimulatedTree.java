@@ -23,6 +23,7 @@ import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.Model;
+import org.bilbrook.protocol.ResultList;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmLimits;
@@ -251,7 +252,7 @@ final class SimulatedTree {
     }
     byte[] batch = new byte[writer.getLength()];
     buffer.getBytes(0, batch);
-    leader.onProposed(batchNumber, buffer, 0, batch.length);
+    leader.onProposed(batchNumber, buffer, 0, batch.length, ResultList.NO_RECORDS);
     return batch;
   }
 

@@ -179,7 +179,8 @@ final class SequencerFixture implements BatchDistributor {
   public void onLeadershipLost() {}
 
   @Override
-  public void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length) {
+  public void onProposed(
+      long batchNumber, DirectBuffer buffer, int offset, int length, DirectBuffer privateResults) {
     assertEquals(batchNumber, new BatchView().wrap(buffer, offset, length).getBatchNumber());
   }
 

@@ -243,6 +243,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       } else if (isSubmitting
           && nowNs >= nextOrderTimeNs
           && hasLoggedOn
+          && (!hasLabels() || cluster.results.areFirmsLogged)
           && !client.getState().isFinal()
           && client.getOutstandingCount() < MAX_OUTSTANDING_COUNT) {
         nextOrderTimeNs = nowNs + (long) (random.nextExponential() * meanOrderIntervalNs);
@@ -278,6 +279,9 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
       checkOutcomeSequence(gatewaySequence);
       cluster.checker.recordAcknowledgement(gatewayId, gatewaySequence, sequence, declaredBoundNs);
+      if (hasLabels()) {
+        cluster.results.recordOutcome(gatewaySequence, sequence);
+      }
       long trueTimeNs = trueTimesNs.get((int) gatewaySequence - 1);
       lastAcknowledgedTrueTimeNs = Math.max(lastAcknowledgedTrueTimeNs, trueTimeNs);
       lastDeclaredBoundNs = declaredBoundNs;
@@ -287,6 +291,10 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     @Override
     public void onRefused(long gatewaySequence, RefusalReason reason) {
       checkOutcomeSequence(gatewaySequence);
+      if (hasLabels()) {
+        cluster.results.recordOutcome(gatewaySequence, 0);
+        return;
+      }
       lastRefusalReason = reason;
       recordResult(gatewaySequence, reason.name());
       refusalCount++;
@@ -340,7 +348,7 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
       var payload = new UnsafeBuffer(new byte[length + Long.BYTES]);
       OrderPayloads.writePayload(gatewayId, orderIndex, payload, length);
       long gatewaySequence = client.getNextGatewaySequence();
-      long result = client.submit(payload, 0, length);
+      long result = hasLabels() ? submitResult(orderIndex) : client.submit(payload, 0, length);
       if (result == EmbeddedGatewayClient.BACKPRESSURE && openLoopIntervalNs > 0) {
         nextOrderIndex--;
         cluster.ledger.addEntry(gatewayId, nowNs, nowNs, OrderLedger.BACKPRESSURE);
@@ -364,6 +372,19 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
                     boundNs,
                     GatewayRecorder.NO_RACE));
       }
+    }
+
+    private boolean hasLabels() {
+      return settings.isPublisher() && cluster.results != null;
+    }
+
+    private long submitResult(long index) {
+      var result = ResultChecker.Result.createResult(index);
+      var payload = new UnsafeBuffer(result.createPayload());
+      if (equals(sessionOwner)) {
+        cluster.results.recordSubmission(client.getNextGatewaySequence(), result);
+      }
+      return client.submitResult(result.createLabel(), payload, 0, payload.capacity());
     }
 
     /** Covers the outcomes that a restart repeats, which the checker accepts in any order. */

@@ -14,5 +14,11 @@ enum PlantedBug {
   /** A replica whose disk was replaced votes and confirms at once. */
   NO_RECOVERY_GATE,
   /** A replica's writes return before they are durable. */
-  NO_FSYNC
+  NO_FSYNC,
+  /** The edges take firm 1 for the publisher of some private results, and send them to it. */
+  PRIVATE_RESULT_TO_OTHER_FIRM,
+  /** Some batches reach the edges without their private results. */
+  PRIVATE_RESULT_OMITTED,
+  /** Every topic starts at sequence number 1, whatever snapshots it has. */
+  STALE_SNAPSHOT
 }

@@ -62,7 +62,7 @@ final class ReplicaHost extends ServiceHost {
             getContext(),
             createNetwork(),
             new ObservedLog(replica, cluster.checker, cluster.bug, cluster.haltsAfterRestore),
-            EarlyDistributor.plantBug(distributor, cluster.bug),
+            FaultyDistributor.plantBug(distributor, cluster.bug),
             outcomeQueries,
             Runnable::run,
             Runnable::run);

@@ -51,6 +51,11 @@ final class SimulatedCluster {
   final List<ReplicaHost> replicas = new ArrayList<>();
   final List<GatewayHost> gateways = new ArrayList<>();
   final List<ParticipantHost> participants = new ArrayList<>();
+  final List<ResultReaderHost> readers = new ArrayList<>();
+
+  /** Null unless the publisher labels its results. */
+  ResultChecker results;
+
   private long marketOffsetNs;
 
   SimulatedCluster(
@@ -111,6 +116,26 @@ final class SimulatedCluster {
     participant.start();
   }
 
+  /** Starts a reader of each kind of view. The first call makes the publisher label its results. */
+  void addReaders() {
+    if (results == null) {
+      results = new ResultChecker(checker);
+      addReader(0, null, false);
+      addReader(2, List.of(), false);
+    } else {
+      addReader(gateways.size() - 1, null, false);
+    }
+    addReader(1, List.of("T0", "unused"), false);
+    addReader(3, List.of("T1", "T2"), true);
+  }
+
+  private void addReader(int firmId, List<String> topics, boolean isFromSnapshot) {
+    var reader = new ResultReaderHost(this, firmId, topics, isFromSnapshot);
+    readers.add(reader);
+    hosts.add(reader);
+    reader.start();
+  }
+
   /** Returns whether each running gateway has traded, and each participant had an on-time batch. */
   boolean hasTradedSince(long timeNs) {
     return gateways.stream()
@@ -146,6 +171,7 @@ final class SimulatedCluster {
         it -> lines.add(it + ": " + (it.isRunning() ? it.log.getLog().getStatus() : "stopped")));
     gateways.forEach(gateway -> lines.add(gateway.describeState()));
     participants.forEach(participant -> lines.add(participant.describeState()));
+    readers.forEach(it -> lines.add(it + ": next sequence " + it.getNextSequence()));
     return lines.toString();
   }
 

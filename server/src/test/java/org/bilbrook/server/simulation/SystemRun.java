@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.transport.Simulation;
 
@@ -60,6 +61,12 @@ final class SystemRun {
     faults = new FaultInjector(cluster, this::runFor);
   }
 
+  /** The {@link ResultChecker} replaces the order checks, which need every payload in the batch. */
+  Result runWithResults() {
+    cluster.addReaders();
+    return runSimulation();
+  }
+
   Result runSimulation() {
     String stackTrace = "";
     try {
@@ -70,7 +77,11 @@ final class SystemRun {
       e.printStackTrace(new PrintWriter(writer));
       stackTrace = writer.toString();
     }
-    checker.verifyHistory();
+    if (cluster.results == null) {
+      checker.verifyHistory();
+    } else if (cluster.results.verifyReadings() == 0) {
+      checker.reportViolation(Violation.Kind.NO_PROGRESS, "no result was read");
+    }
     return new Result(
         checker.getViolations(),
         checker.computeFeedHash(),
@@ -78,7 +89,25 @@ final class SystemRun {
         String.join("\n", faults.getTrace()) + "\n" + cluster.describeState() + "\n" + stackTrace);
   }
 
+  /** The leader refuses a result for a firm that its log lacks. */
+  private boolean logFirms() {
+    for (ReplicaHost replica : cluster.replicas) {
+      if (replica.isLeader() && replica.getSequencer().getDocument().version() > 0) {
+        cluster.results.areFirmsLogged = true;
+      } else if (replica.isLeader()) {
+        var _ =
+            replica
+                .getSequencer()
+                .compareAndSet(0, RegistryCodec.encodeFirms(cluster.registry.getFirms()));
+      }
+    }
+    return cluster.results.areFirmsLogged;
+  }
+
   private void runScenario() {
+    if (cluster.results != null) {
+      waitUntil("the firms are in the log", this::logFirms);
+    }
     awaitTrading();
     if (hasDefaultSettings) {
       tradeWithoutFaults();
@@ -122,6 +151,9 @@ final class SystemRun {
     // never run, and would appear in the report as stalled.
     if (checker.getViolations().isEmpty()) {
       cluster.addParticipant();
+      if (cluster.results != null) {
+        cluster.addReaders();
+      }
     }
     waitUntil("all orders have outcomes and all feeds are complete", this::isDrained);
   }
@@ -155,6 +187,8 @@ final class SystemRun {
 
   private boolean isDrained() {
     return cluster.gateways.stream().allMatch(GatewayHost::isDrained)
+        && cluster.readers.stream()
+            .allMatch(it -> it.getNextSequence() == checker.getLastSequence() + 1)
         && cluster.participants.stream()
             .allMatch(it -> it.getNextSequence() == checker.getLastSequence() + 1);
   }

@@ -25,14 +25,20 @@ public interface BatchDistributor extends Agent {
   /** Sets the epoch that relays and firms see. It precedes {@link #onLeadershipGained}. */
   default void setEpoch(long epoch) {}
 
+  /** Sets the committed topics, in which relays locate snapshots. */
+  default void setTopicIndex(TopicStarts.Index index) {}
+
   /** Ends the leadership and discards the keys of batches that have not committed. */
   void onLeadershipLost();
 
   /**
    * Copies a batch ({@code BatchView} layout). Call it before the log append: the release time is
    * capped relative to this call, which must therefore precede any successor's leadership.
+   *
+   * @param privateResults the batch's {@code ResultList}
    */
-  void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length);
+  void onProposed(
+      long batchNumber, DirectBuffer buffer, int offset, int length, DirectBuffer privateResults);
 
   /** Reports the commit of a batch that was proposed in the current leadership, in order. */
   void onCommitted(long batchNumber, long logIndex);

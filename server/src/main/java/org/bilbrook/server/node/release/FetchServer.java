@@ -4,12 +4,15 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.protocol.ResultList;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.FetchEndEncoder;
 import org.bilbrook.protocol.sbe.feed.FetchRequestDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.TopicStartsEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves other relays' requests for missing batches, on a thread that carries no live traffic: gaps
@@ -36,6 +39,11 @@ public final class FetchServer implements Agent {
      * @param releasedTerm the term of the leader that has reported {@code lastBatchNumber}
      */
     FetchResult locateSequence(long sequence, long lastBatchNumber, long releasedTerm);
+
+    /** Returns where {@code topics} start, or null if this source cannot tell. */
+    default @Nullable TopicStarts locateTopics(DirectBuffer topics, long releasedBatchNumber) {
+      return null;
+    }
   }
 
   /** Other reads of old history, which alternate with the relays' and share their rate limit. */
@@ -122,6 +130,7 @@ public final class FetchServer implements Agent {
     private long releasedTerm;
     private ReleasePosition released = ReleasePosition.UNKNOWN;
     private int replyLength;
+    private DirectBuffer topics = ResultList.NO_RECORDS;
 
     Requester(Connection connection) {
       this.connection = connection;
@@ -142,6 +151,7 @@ public final class FetchServer implements Agent {
       released = new ReleasePosition(request.releasedBatchNumber(), request.releasedHash());
       releasedTerm = request.releasedTerm();
       replyLength = 0;
+      topics = codec.copyBody();
       (request.isGap() != 0 ? gapRequesters : historyRequesters).addLast(this);
     }
 
@@ -155,7 +165,10 @@ public final class FetchServer implements Agent {
       } else if (nextBatchNumber == 0) {
         // A search on disk costs about as much as a turn.
         rateLimit.chargeBytes(MAX_QUEUED_BYTES, node.getMonotonicTimeNs());
-        endRequest(source.locateSequence(sequence, lastBatchNumber, releasedTerm));
+        endRequest(
+            sequence == FeedCodec.LATEST_SNAPSHOTS
+                ? sendTopicStarts()
+                : source.locateSequence(sequence, lastBatchNumber, releasedTerm));
       }
       int turnEndLength = replyLength + MAX_QUEUED_BYTES;
       long turnEndTimeNs = node.getMonotonicTimeNs() + MAX_TURN_DURATION_NS;
@@ -167,6 +180,17 @@ public final class FetchServer implements Agent {
       }
       connection.flush();
       return true;
+    }
+
+    private FetchResult sendTopicStarts() {
+      TopicStarts starts = source.locateTopics(topics, lastBatchNumber);
+      if (starts == null) {
+        return FetchResult.createFailure(
+            Status.UNAVAILABLE, "this replica has not applied batch " + lastBatchNumber);
+      }
+      codec.sendMessage(
+          connection::send, starts.encodeMessage(codec.startMessage(new TopicStartsEncoder())));
+      return FetchResult.createSuccess(starts.batchNumber());
     }
 
     private void sendNextBatch() {

@@ -15,7 +15,8 @@ public final class ImmediateDistributor implements BatchDistributor {
   public void onLeadershipLost() {}
 
   @Override
-  public void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length) {}
+  public void onProposed(
+      long batchNumber, DirectBuffer buffer, int offset, int length, DirectBuffer privateResults) {}
 
   @Override
   public void onCommitted(long batchNumber, long logIndex) {

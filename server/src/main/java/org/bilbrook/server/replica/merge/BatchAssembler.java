@@ -143,8 +143,11 @@ final class BatchAssembler {
     }
   }
 
-  void writeResultHeader(BatchWriter batch, int batchIndex, int gatewayId, long baseTimeNs) {
+  /** Writes a result, whose payload omits the first {@code hiddenLength} bytes of its body. */
+  void writeResultHeader(
+      BatchWriter batch, int batchIndex, int gatewayId, long baseTimeNs, int hiddenLength) {
     int slot = takeSlot(gatewayId, batchIndex);
+    payloadLocations[slot] += ((long) hiddenLength << Integer.SIZE) - hiddenLength;
     batch.addRecordHeader(gatewayId, baseTimeNs, 0, (int) payloadLocations[slot]);
   }
 

@@ -17,6 +17,7 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.StreamSection;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunKind;
 import org.bilbrook.server.replica.state.ControlWriter;
@@ -30,6 +31,10 @@ public final class OrderMerger {
   private static final int MAX_RESULT_COUNT = 4096;
   private static final int MAX_SESSION_END_COUNT = 256;
   private static final int MAX_RESULT_BYTES = 192 * 1024;
+
+  /** At least what a label adds to a result in the batch. */
+  private static final int LABEL_LENGTH = 1 + StreamSection.COMMITMENT_LENGTH;
+
   private static final int MAX_TRAILING_REFUSAL_BYTES = 128 * 1024;
   private static final int MAX_BACKLOG_ORDER_COUNT = PendingTimes.MAX_SELECTED_COUNT;
   private static final int MAX_BACKLOG_RUN_COUNT = 16 * 1024;
@@ -53,6 +58,7 @@ public final class OrderMerger {
   private final ConcurrentOrderer orderer;
   private final BatchAssembler assembler = new BatchAssembler();
   private final BatchWriter batch = new BatchWriter();
+  private final ResultLabeler labeler;
   private final PendingTimes times;
   private PreparedModel model;
   private byte[] unpublishedModel = NO_MODEL;
@@ -75,7 +81,9 @@ public final class OrderMerger {
       IntToLongFunction committedGatewaySequences,
       PublishableModel model,
       RandomGenerator seedSource,
-      Executor orderingExecutor) {
+      Executor orderingExecutor,
+      ResultLabeler labeler) {
+    this.labeler = labeler;
     orderer = new ConcurrentOrderer(orderingExecutor);
     this.times = new PendingTimes(horizonNs, payloadLengths, seedSource);
     // Created together, so that they are neighbours in memory.
@@ -216,18 +224,21 @@ public final class OrderMerger {
     RunKind kind = header.kind();
     boolean hasOrders = kind == RunKind.ORDERS || kind == RunKind.RESENT_ORDERS;
     RefusalReason reason;
-    if (kind == RunKind.RESULTS || (hasOrders && !isHalted)) {
+    if (kind == RunKind.RESULTS) {
       scanner.scanRecords(header, recordsOffset, (int) knownCount);
-      reason =
-          hasOrders
-              ? scanner.findRefusalReason(header, getHorizonNs(), movementsNs[header.gatewayId()])
-              : null;
+      addResults(header, recordsOffset + header.recordsLength(), progress, fragmentNumber);
+      return true;
+    }
+    if (hasOrders && !isHalted) {
+      scanner.scanRecords(header, recordsOffset, (int) knownCount);
+      reason = scanner.findRefusalReason(header, getHorizonNs(), movementsNs[header.gatewayId()]);
     } else {
       reason = hasOrders ? RefusalReason.HALTED : RefusalReason.fromCode(header.refusalReason());
     }
     if (reason == null) {
-      appendRun(
-          queue, addAccepted(header, recordsOffset, (int) knownCount), progress, fragmentNumber);
+      int limit = recordsOffset + header.recordsLength();
+      Run run = addAccepted(header, scanner.getFirstNewOffset(), limit, newCount);
+      appendRun(queue, run, progress, fragmentNumber);
     } else if (reason == RefusalReason.RATE_LIMITED) {
       // See FragmentWriter.addRateLimitRefusals.
       addRefusals(
@@ -304,6 +315,7 @@ public final class OrderMerger {
     int resultCount = countFittingResults();
     recordCount = orderCount + resultCount;
     sessionEndCount = endedGatewayIds.size();
+    labelResults(resultCount, firstSequence + orderCount, batchNumber);
     if (recordCount + sessionEndCount == 0) {
       return 0;
     }
@@ -332,7 +344,12 @@ public final class OrderMerger {
     orderer.awaitKeys();
     assembler.writeOrderHeaders(batch, keys, orderCount, baseTimeNs, penaltiesNs);
     for (int index = orderCount; index < recordCount; index++) {
-      assembler.writeResultHeader(batch, index, resultGatewayIds.pollInt(), baseTimeNs);
+      assembler.writeResultHeader(
+          batch,
+          index,
+          resultGatewayIds.pollInt(),
+          baseTimeNs,
+          labeler.getHiddenLength(index - orderCount));
     }
     while (!endedGatewayIds.isEmpty()) {
       batch.addSessionEnd(endedGatewayIds.pollInt());
@@ -343,6 +360,11 @@ public final class OrderMerger {
         batch.getFirstPayloadOffset(),
         recordCount);
     return batch.getLength();
+  }
+
+  /** Returns the last batch's private results as a {@link ResultList}. */
+  public DirectBuffer getPrivateResults() {
+    return labeler.getPrivateResults();
   }
 
   public int getOrderCount() {
@@ -437,7 +459,9 @@ public final class OrderMerger {
     int byteCount = 0;
     payloadLengths.startPass();
     for (var iterator = resultGatewayIds.iterator(); iterator.hasNext(); resultCount++) {
-      byteCount += payloadLengths.readLength(iterator.nextValue());
+      int offset = payloadLengths.readOffset(iterator.nextValue());
+      byteCount += OrderRecord.getPayloadLength(runs.getRecords(), offset);
+      byteCount += OrderRecord.getFlags(runs.getRecords(), offset) == 0 ? 0 : LABEL_LENGTH;
       if (resultCount + endedGatewayIds.size() == MAX_RESULT_COUNT
           || byteCount > MAX_RESULT_BYTES) {
         break;
@@ -446,13 +470,49 @@ public final class OrderMerger {
     return resultCount;
   }
 
-  private Run addAccepted(RunHeaderDecoder header, int recordsOffset, int knownCount) {
+  private void labelResults(int resultCount, long firstSequence, long batchNumber) {
+    labeler.startBatch();
+    payloadLengths.startPass();
+    var iterator = resultGatewayIds.iterator();
+    for (int index = 0; index < resultCount; index++) {
+      int gatewayId = iterator.nextValue();
+      labeler.addResult(
+          runs.getRecords(),
+          payloadLengths.readOffset(gatewayId),
+          gatewayId,
+          firstSequence + index,
+          batchNumber);
+    }
+    labeler.writeSection(batch);
+  }
+
+  /** Queues the scanned results, divided into runs at those that are refused. */
+  private void addResults(
+      RunHeaderDecoder header, int limit, FragmentProgress progress, long fragmentNumber) {
+    DirectBuffer buffer = header.buffer();
+    GatewayQueue queue = queues[header.gatewayId()];
+    for (int offset = scanner.getFirstNewOffset(); offset < limit; ) {
+      int firstOffset = offset;
+      int count = 0;
+      boolean isRefused = labeler.hasUnknownRecipient(buffer, offset);
+      do {
+        offset += OrderRecord.getRecordLength(buffer, offset);
+        count++;
+      } while (offset < limit && labeler.hasUnknownRecipient(buffer, offset) == isRefused);
+      if (isRefused) {
+        addRefusals(queue, count, RefusalReason.UNKNOWN_RECIPIENT, 0, 0, progress, fragmentNumber);
+      } else {
+        appendRun(queue, addAccepted(header, firstOffset, offset, count), progress, fragmentNumber);
+      }
+    }
+  }
+
+  private Run addAccepted(RunHeaderDecoder header, int firstOffset, int limit, int count) {
     DirectBuffer buffer = header.buffer();
     int gatewayId = header.gatewayId();
-    int limit = recordsOffset + header.recordsLength();
     int longestLength = scanner.getMaxPayloadLength();
-    int offset = scanner.getFirstNewOffset();
-    Run run = runs.addRun(gatewayId, null, header.count() - knownCount);
+    int offset = firstOffset;
+    Run run = runs.addRun(gatewayId, null, count);
     runs.addRecords(buffer, offset, limit - offset);
     run.maxPayloadLength = longestLength;
     maxPayloadLength = Math.max(maxPayloadLength, longestLength);

@@ -35,6 +35,11 @@ final class PayloadLengthReader {
 
   /** Returns the length of the next record of {@code gatewayId}, which must have one. */
   int readLength(int gatewayId) {
+    return OrderRecord.getPayloadLength(runs.getRecords(), readOffset(gatewayId));
+  }
+
+  /** Like {@link #readLength}, and returns the record's offset in the runs' buffer. */
+  int readOffset(int gatewayId) {
     if (passNumbers[gatewayId] != passNumber) {
       passNumbers[gatewayId] = passNumber;
       nextRuns[gatewayId] = queues[gatewayId].getFirstRun();
@@ -46,9 +51,9 @@ final class PayloadLengthReader {
       remainingCounts[gatewayId] = run.queuedCount;
       offsets[gatewayId] = runs.getRecordOffset(run);
     }
-    int length = OrderRecord.getPayloadLength(runs.getRecords(), offsets[gatewayId]);
+    int offset = offsets[gatewayId];
     remainingCounts[gatewayId]--;
-    offsets[gatewayId] += OrderRecord.HEADER_LENGTH + length;
-    return length;
+    offsets[gatewayId] += OrderRecord.getRecordLength(runs.getRecords(), offset);
+    return offset;
   }
 }

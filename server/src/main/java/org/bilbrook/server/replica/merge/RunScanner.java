@@ -6,12 +6,14 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.ResultBody;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunKind;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the records of a run before the leader queues them. Mutable and reused. */
 final class RunScanner {
+  private final ResultBody resultBody = new ResultBody();
   private int maxPayloadLength;
   private int firstNewOffset;
   private int minNewTimeOffsetNs;
@@ -38,10 +40,18 @@ final class RunScanner {
       minTimeOffsetNs = Math.min(minTimeOffsetNs, OrderRecord.getTimeOffsetNs(buffer, offset));
       offset += OrderRecord.HEADER_LENGTH + payloadLength;
     }
-    if (offset != limit || count != header.count() || maxLength > Limits.MAX_PAYLOAD_LENGTH) {
+    boolean hasResults = header.kind() == RunKind.RESULTS;
+    if (offset != limit
+        || count != header.count()
+        || (maxLength > Limits.MAX_PAYLOAD_LENGTH && !hasResults)) {
       throw new FormatException(
           "run of gateway %d does not hold %d valid records in %d bytes"
               .formatted(header.gatewayId(), header.count(), header.recordsLength()));
+    }
+    for (offset = recordsOffset;
+        hasResults && offset < limit;
+        offset += OrderRecord.getRecordLength(buffer, offset)) {
+      resultBody.wrapRecord(buffer, offset);
     }
     maxPayloadLength = maxLength;
     minNewTimeOffsetNs = minTimeOffsetNs;

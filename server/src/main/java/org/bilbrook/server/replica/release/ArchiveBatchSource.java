@@ -5,6 +5,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.archive.BatchArchive;
@@ -17,6 +18,7 @@ import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 import org.bilbrook.server.node.release.FetchResult;
 import org.bilbrook.server.node.release.FetchServer;
 import org.bilbrook.server.node.release.ReleasePosition;
+import org.bilbrook.server.node.release.TopicStarts;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,15 +31,30 @@ import org.slf4j.LoggerFactory;
 final class ArchiveBatchSource implements FetchServer.BatchSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveBatchSource.class);
 
+  /** A copy of a batch, followed by its private results. */
+  private static final class StoredBatch {
+    final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    final BatchView batch = new BatchView();
+    int privateLength;
+
+    void copyEntry(EntryView entry) {
+      BatchView source = entry.getBatch();
+      DirectBuffer privateResults = entry.getPrivateResults();
+      privateLength = privateResults.capacity();
+      buffer.putBytes(0, source.getBuffer(), source.getOffset(), source.getLength());
+      buffer.putBytes(source.getLength(), privateResults, 0, privateLength);
+      batch.wrap(buffer, 0, source.getLength());
+    }
+  }
+
   private final BatchArchive archive;
   private final LongSupplier epoch;
   private final LongSupplier term;
+  private final Supplier<TopicStarts.Index> topicIndex;
   private final BatchEncryptor encryptor;
-  private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
   private final TreeKeyEncoder key = new FeedCodec().startMessage(new TreeKeyEncoder());
-  private final BatchView batch = new BatchView();
-  private final ExpandableArrayBuffer successorBuffer = new ExpandableArrayBuffer();
-  private final BatchView successor = new BatchView();
+  private StoredBatch current = new StoredBatch();
+  private StoredBatch successor = new StoredBatch();
 
   /** The batch in {@link #successor}, which serves only the next read, or 0. */
   private long successorBatchNumber;
@@ -47,7 +64,12 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   private long lastMismatchBatchNumber;
 
   ArchiveBatchSource(
-      BatchArchive archive, LongSupplier epoch, LongSupplier term, RandomGenerator random) {
+      BatchArchive archive,
+      LongSupplier epoch,
+      LongSupplier term,
+      Supplier<TopicStarts.Index> topicIndex,
+      RandomGenerator random) {
+    this.topicIndex = topicIndex;
     this.archive = archive;
     this.epoch = epoch;
     this.term = term;
@@ -62,21 +84,24 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
 
   @Override
   public int sendBatch(long batchNumber, ReleasePosition released, Connection connection) {
-    BatchView stored;
     try {
-      stored = readBatch(batchNumber);
+      if (!readBatch(batchNumber)) {
+        return 0;
+      }
     } catch (CorruptLogException | UncheckedIOException e) {
       LOGGER.warn("cannot read batch {} for a relay: {}", batchNumber, e.getMessage());
       return 0;
     }
-    if (stored == null) {
-      return 0;
-    }
-    copyBatch(stored, plaintext, batch);
+    StoredBatch stored = successor;
+    successor = current;
+    current = stored;
+    BatchView batch = stored.batch;
     if (!confirmedPrefix.confirmBatch(batchNumber, released)) {
       return 0;
     }
-    int length = encryptor.encryptBatch(plaintext, batch.getLength(), key.epoch(getEpoch()));
+    int length =
+        encryptor.encryptBatch(
+            stored.buffer, batch.getLength(), stored.privateLength, key.epoch(getEpoch()));
     if (!verifyHash(batchNumber, batch.computeHash(), released)) {
       return 0;
     }
@@ -98,7 +123,13 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
         : result;
   }
 
-  private @Nullable BatchView readBatch(long batchNumber) {
+  @Override
+  public @Nullable TopicStarts locateTopics(DirectBuffer topics, long releasedBatchNumber) {
+    return topicIndex.get().locateTopics(topics, releasedBatchNumber);
+  }
+
+  /** Reads a batch into {@link #successor}, and returns false if the log lacks it. */
+  private boolean readBatch(long batchNumber) {
     long currentEpoch = getEpoch();
     boolean isCached = batchNumber == successorBatchNumber && currentEpoch == lastReadEpoch;
     successorBatchNumber = 0;
@@ -107,15 +138,13 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     }
     lastReadEpoch = currentEpoch;
     if (isCached) {
-      return successor;
+      return true;
     }
     EntryView entry = archive.readBatch(batchNumber);
-    return entry == null ? null : entry.getBatch();
-  }
-
-  private static void copyBatch(BatchView source, ExpandableArrayBuffer buffer, BatchView copy) {
-    buffer.putBytes(0, source.getBuffer(), source.getOffset(), source.getLength());
-    copy.wrap(buffer, 0, source.getLength());
+    if (entry != null) {
+      successor.copyEntry(entry);
+    }
+    return entry != null;
   }
 
   /** Returns whether the leader's release position or the next batch confirms {@code hash}. */
@@ -123,13 +152,11 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     long expectedHash = released.hash();
     if (batchNumber != released.batchNumber()) {
       try {
-        BatchView stored = readBatch(batchNumber + 1);
-        if (stored == null) {
+        if (!readBatch(batchNumber + 1)) {
           return false;
         }
-        copyBatch(stored, successorBuffer, successor);
         successorBatchNumber = batchNumber + 1;
-        expectedHash = successor.getPreviousHash();
+        expectedHash = successor.batch.getPreviousHash();
       } catch (CorruptLogException | UncheckedIOException e) {
         // This may be the only intact copy of the batch, which a damaged successor must not hide.
         return true;

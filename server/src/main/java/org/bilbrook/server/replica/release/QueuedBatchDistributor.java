@@ -13,6 +13,7 @@ import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.release.FetchServer;
 import org.bilbrook.server.node.release.ReleasePosition;
+import org.bilbrook.server.node.release.TopicStarts;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.transport.PassiveAgent;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     long hash;
     long proposeTimeNs;
     int batchLength;
+    int privateLength;
   }
 
   private final TreeNode node;
@@ -64,6 +66,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   private long committedBatchNumber;
   private long committedHash;
   private volatile long epoch;
+  private volatile TopicStarts.Index topicIndex = (_, _) -> null;
 
   /**
    * Listens for root relays on the network of {@code node}, which is the release thread's.
@@ -87,7 +90,8 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     return new FetchServer(
         fetchNode,
         fetchNode.config().ports().getReplayPort(),
-        new ArchiveBatchSource(archive, () -> epoch, logTerm, fetchNode.random()));
+        new ArchiveBatchSource(
+            archive, () -> epoch, logTerm, () -> topicIndex, fetchNode.random()));
   }
 
   /** Returns the agent that must run on the thread of the network given to the constructor. */
@@ -143,6 +147,11 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   }
 
   @Override
+  public void setTopicIndex(TopicStarts.Index index) {
+    topicIndex = index;
+  }
+
+  @Override
   public void setCommittedHash(long batchNumber, long hash) {
     committedBatchNumber = batchNumber;
     committedHash = hash;
@@ -154,15 +163,18 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   }
 
   @Override
-  public void onProposed(long batchNumber, DirectBuffer buffer, int offset, int length) {
+  public void onProposed(
+      long batchNumber, DirectBuffer buffer, int offset, int length, DirectBuffer privateResults) {
     if (queuedBatchBytes.get() > MAX_QUEUED_BATCH_BYTES) {
       return;
     }
-    queuedBatchBytes.addAndGet(length);
+    queuedBatchBytes.addAndGet(length + privateResults.capacity());
     Event event = claimEvent(EventType.PROPOSED, batchNumber);
     event.proposeTimeNs = node.marketClock().getTimeNs();
     event.batch.putBytes(0, buffer, offset, length);
     event.batchLength = length;
+    event.privateLength = privateResults.capacity();
+    event.batch.putBytes(length, privateResults, 0, event.privateLength);
     publishEvent(event);
   }
 
@@ -235,8 +247,9 @@ public final class QueuedBatchDistributor implements BatchDistributor {
           coordinator.onLeadershipGained(event.epoch, event.term, event.batchNumber, event.hash);
       case LEADERSHIP_LOST -> coordinator.onLeadershipLost();
       case PROPOSED -> {
-        coordinator.onProposed(event.proposeTimeNs, event.batch, event.batchLength);
-        queuedBatchBytes.addAndGet(-event.batchLength);
+        coordinator.onProposed(
+            event.proposeTimeNs, event.batch, event.batchLength, event.privateLength);
+        queuedBatchBytes.addAndGet(-event.batchLength - event.privateLength);
       }
       case COMMITTED -> coordinator.onCommitted(event.batchNumber, event.hash, event.logIndex);
     }

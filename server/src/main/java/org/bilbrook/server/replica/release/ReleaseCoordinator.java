@@ -122,7 +122,7 @@ final class ReleaseCoordinator {
     proposals.clear();
   }
 
-  void onProposed(long proposeTimeNs, ExpandableArrayBuffer batch, int length) {
+  void onProposed(long proposeTimeNs, ExpandableArrayBuffer batch, int length, int privateLength) {
     Proposal proposal = proposals.addLast();
     proposal.verifiedTimeNs = verifiedClock.pollTimeNs();
     proposal
@@ -132,7 +132,7 @@ final class ReleaseCoordinator {
         .ciphertextId(++lastCiphertextId)
         .proposeTimeNs(proposeTimeNs)
         .shuffleSeed(node.random().nextLong());
-    int totalLength = encryptor.encryptBatch(batch, length, proposal.encoder);
+    int totalLength = encryptor.encryptBatch(batch, length, privateLength, proposal.encoder);
     stripes.sendStripes(proposal.decoder, encryptor.getCiphertexts(), totalLength);
     encryptor.writeDigests(proposal.encoder);
   }

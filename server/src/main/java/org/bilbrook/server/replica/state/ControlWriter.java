@@ -2,7 +2,9 @@ package org.bilbrook.server.replica.state;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.protocol.Limits;
@@ -16,8 +18,10 @@ import org.bilbrook.protocol.sbe.control.LineageRecordEncoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordEncoder;
+import org.bilbrook.protocol.sbe.control.PrivateResultsRecordEncoder;
 import org.bilbrook.protocol.sbe.control.RestorePointRecordEncoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
+import org.bilbrook.protocol.sbe.control.StreamRecordEncoder;
 import org.bilbrook.protocol.sbe.control.TopologyRecordEncoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordEncoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
@@ -104,6 +108,21 @@ public final class ControlWriter {
         new LeadershipRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
     encoder.leadershipId(identity.leadershipId()).logEpoch(identity.logEpoch());
     finishRecord(encoder.publicEpoch(identity.publicEpoch()).limit());
+  }
+
+  /** Writes nothing for an empty list. */
+  public void writePrivateResults(DirectBuffer records) {
+    if (records.capacity() > 0) {
+      var encoder =
+          new PrivateResultsRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+      finishRecord(encoder.putResults(records, 0, records.capacity()).limit());
+    }
+  }
+
+  void writeStream(Consumer<StreamRecordEncoder> fieldWriter) {
+    var encoder = new StreamRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    fieldWriter.accept(encoder);
+    finishRecord(encoder.limit());
   }
 
   void writeLineage(Lineage lineage) {

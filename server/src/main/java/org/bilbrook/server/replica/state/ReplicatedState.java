@@ -3,6 +3,8 @@ package org.bilbrook.server.replica.state;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
@@ -15,6 +17,7 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.protocol.sbe.control.ClockHistoryRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ConfirmationRecordDecoder;
@@ -26,12 +29,16 @@ import org.bilbrook.protocol.sbe.control.LineageRecordDecoder;
 import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
 import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import org.bilbrook.protocol.sbe.control.OutcomeIndexRecordDecoder;
+import org.bilbrook.protocol.sbe.control.PrivateResultsRecordDecoder;
 import org.bilbrook.protocol.sbe.control.RestorePointRecordDecoder;
 import org.bilbrook.protocol.sbe.control.SessionRecordDecoder;
 import org.bilbrook.protocol.sbe.control.StampExtensionRecordDecoder;
+import org.bilbrook.protocol.sbe.control.StreamRecordDecoder;
 import org.bilbrook.protocol.sbe.control.TopologyRecordDecoder;
 import org.bilbrook.protocol.sbe.control.TradingDecisionRecordDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.node.topology.TopologyCodec;
@@ -60,7 +67,10 @@ public final class ReplicatedState {
 
   private final ClockHistory[] clockHistories = new ClockHistory[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeStore outcomes = new OutcomeStore();
+  private final StreamTable streams = new StreamTable();
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+
+  private final Map<String, String> firmsByGatewayAlias = new HashMap<>();
 
   private Lineage lineage = Lineage.EMPTY;
   private LeadershipIdentity lastLeadership = LeadershipIdentity.NONE;
@@ -79,6 +89,7 @@ public final class ReplicatedState {
   private TradingDecision tradingDecision = TradingDecision.NONE;
   private RestorePoint restorePoint = RestorePoint.NONE;
   private Document document = Document.EMPTY;
+  private FirmRegistry registry = FirmRegistry.NOT_LOADED;
   private Topology topology = Topology.EMPTY;
 
   public ReplicatedState() {
@@ -133,6 +144,7 @@ public final class ReplicatedState {
         control.writeClockHistory(gatewayId, clockHistories[gatewayId]);
       }
     }
+    streams.writeStreams(control);
     control.writeHalt(isHalted);
     control.writeFeedHalt(isFeedHalted);
     control.writeTradingDecision(tradingDecision);
@@ -290,6 +302,15 @@ public final class ReplicatedState {
     return clockHistories.clone();
   }
 
+  public StreamTable getStreams() {
+    return streams;
+  }
+
+  /** Returns the name of the firm, even a revoked one, that {@code recipient} denotes, or null. */
+  public @Nullable String resolveRecipient(String recipient) {
+    return registry.findFirm(recipient) == null ? firmsByGatewayAlias.get(recipient) : recipient;
+  }
+
   public OutcomeStore getOutcomes() {
     return outcomes;
   }
@@ -299,6 +320,7 @@ public final class ReplicatedState {
     nextSequence = entry.getNextSequence();
     // The registry in a snapshot sets the limits for its outcomes.
     entry.visitControlRecords(this::applyControlRecord);
+    streams.applyEntry(entry);
     horizonNs = entry.getHorizonNs();
     DirectBuffer blocks = entry.getOutcomes();
     outcomes.addOutcomes(nextBatchNumber - 1, blocks, 0, blocks.capacity());
@@ -329,7 +351,11 @@ public final class ReplicatedState {
         var decoder = new ConfirmationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         outcomes.confirmOutcomes(decoder.gatewayId(), decoder.confirmedGatewaySequence());
       }
+      case StreamRecordDecoder.TEMPLATE_ID ->
+          streams.restoreStream(
+              new StreamRecordDecoder().wrapAndApplyHeader(buffer, offset, header));
       case StampExtensionRecordDecoder.TEMPLATE_ID,
+          PrivateResultsRecordDecoder.TEMPLATE_ID,
           OutcomeIndexRecordDecoder.TEMPLATE_ID,
           HorizonSampleRecordDecoder.TEMPLATE_ID -> {}
       case TradingDecisionRecordDecoder.TEMPLATE_ID -> {
@@ -361,7 +387,13 @@ public final class ReplicatedState {
           byte[] content = new byte[Objects.checkIndex(decoder.documentLength(), length)];
           decoder.getDocument(content, 0, content.length);
           document = new Document(decoder.version(), content);
-          outcomes.applyRegistry(RegistryCodec.decodeRegistry(document));
+          registry = RegistryCodec.decodeRegistry(document);
+          outcomes.applyRegistry(registry);
+          for (Firm firm : registry.getFirms()) {
+            firm.gatewayIds()
+                .forEach(
+                    id -> firmsByGatewayAlias.put(ResultLabel.GATEWAY_PREFIX + id, firm.name()));
+          }
         }
       }
       case TopologyRecordDecoder.TEMPLATE_ID -> {

@@ -14,6 +14,7 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
+import org.bilbrook.server.replica.state.StreamTable;
 
 /**
  * Times the leader's merge alone, on 600 gateways with Zipf rates, a frame from each every 2 ms and
@@ -29,7 +30,13 @@ final class MergeBenchmark {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final OrderMerger merger =
-      new OrderMerger(0, _ -> 1, createModel(), random, Runnable::run);
+      new OrderMerger(
+          0,
+          _ -> 1,
+          createModel(),
+          random,
+          Runnable::run,
+          new ResultLabeler(new StreamTable(), name -> name, random));
   private final FragmentProgress progress = new FragmentProgress();
   private final FragmentWriter writer = new FragmentWriter();
   private final RunHeaderDecoder header = new RunHeaderDecoder();

@@ -1,0 +1,55 @@
+package org.bilbrook.cli;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.bilbrook.protocol.ResultLabel;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a publisher's results, and finds the first and the last part of each snapshot. */
+final class ResultReader {
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Result(ResultLabel label, byte[] payload) {}
+
+  private final OrderReader reader;
+  private final Set<String> openTopics = new HashSet<>();
+  private OrderReader.@Nullable Line nextLine;
+  private @Nullable IllegalArgumentException nextError;
+
+  ResultReader(OrderReader reader) {
+    this.reader = reader;
+  }
+
+  /** Returns the next result, or null at the end of the input. */
+  @Nullable Result readResult() throws IOException {
+    if (nextError != null) {
+      throw nextError;
+    }
+    OrderReader.Line line = nextLine == null ? reader.readLine(true) : nextLine;
+    nextLine = null;
+    if (line == null) {
+      return null;
+    }
+    String topic = line.snapshotTopic();
+    if (topic == null) {
+      return new Result(line.label(), line.payload());
+    }
+    boolean isLast = line.isSnapshotEnd() == null ? isEndOfSnapshot(topic) : line.isSnapshotEnd();
+    boolean isFirst = openTopics.add(topic);
+    if (isLast) {
+      openTopics.remove(topic);
+    }
+    return new Result(line.label().withSnapshotPart(isFirst, isLast), line.payload());
+  }
+
+  /** A malformed line may have been a further part, so it leaves the snapshot incomplete. */
+  private boolean isEndOfSnapshot(String topic) throws IOException {
+    try {
+      nextLine = reader.readLine(true);
+      return nextLine == null || !topic.equals(nextLine.snapshotTopic());
+    } catch (IllegalArgumentException e) {
+      nextError = e;
+      return false;
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.bilbrook.cli.engine;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.bilbrook.protocol.ResultLabel;
+
+/** The books of all products. Its results are a deterministic function of the feed. */
+final class Market {
+  /** A product gets a snapshot after this many results, or after as many as its book has levels. */
+  static final int SNAPSHOT_INTERVAL = 100;
+
+  private static final int LEVELS_PER_PART = 20;
+  private static final Pattern PRODUCT_ORDER =
+      Pattern.compile("([\\w.-]{1,32}) ((?:BUY|SELL|CANCEL) .*)");
+
+  private static final class Product {
+    final OrderBook book = new OrderBook();
+    final ResultLabel label;
+    int resultsUntilSnapshot = SNAPSHOT_INTERVAL;
+
+    Product(String name) {
+      label = ResultLabel.forTopic(name);
+    }
+  }
+
+  private final BiConsumer<ResultLabel, String> publisher;
+  private final Map<String, Product> products = new TreeMap<>();
+
+  /** For orders without a product. Its trades are public, and have no topic. */
+  private final OrderBook defaultBook = new OrderBook();
+
+  Market(BiConsumer<ResultLabel, String> publisher) {
+    this.publisher = publisher;
+  }
+
+  /** Applies text such as {@code Q48 BUY 10 4250} or {@code Q48 CANCEL 7}. */
+  void applyOrder(long sequence, int gatewayId, String text) {
+    Matcher fields = PRODUCT_ORDER.matcher(text);
+    if (!fields.matches()) {
+      defaultBook
+          .matchOrder(sequence, gatewayId, text)
+          .forEach(trade -> publisher.accept(ResultLabel.NONE, trade.formatTrade()));
+      return;
+    }
+    String name = fields.group(1);
+    Product product =
+        OrderBook.isOrder(fields.group(2))
+            ? products.computeIfAbsent(name, Product::new)
+            : products.get(name);
+    if (product == null) {
+      return;
+    }
+    for (OrderBook.Trade trade : product.book.matchOrder(sequence, gatewayId, fields.group(2))) {
+      String terms = "quantity=" + trade.quantity() + " price=" + trade.price();
+      for (OrderBook.Order order : List.of(trade.buy(), trade.sell())) {
+        publisher.accept(
+            ResultLabel.forGateway(order.gatewayId()).withTopic(name),
+            "FILL order=" + order.sequence() + " " + terms);
+      }
+      publishUpdate(product, "TRADE " + terms);
+    }
+    publishLevels(product);
+  }
+
+  /** Removes the resting orders of {@code gatewayId} from every book. */
+  void cancelOrders(int gatewayId) {
+    defaultBook.cancelOrders(gatewayId);
+    for (Product product : products.values()) {
+      product.book.cancelOrders(gatewayId);
+      publishLevels(product);
+    }
+  }
+
+  private void publishLevels(Product product) {
+    product.book.takeChangedLevels().forEach(level -> publishUpdate(product, level));
+    if (product.resultsUntilSnapshot > 0) {
+      return;
+    }
+    List<String> levels = product.book.formatLevels();
+    int partCount = Math.max(1, Math.ceilDiv(levels.size(), LEVELS_PER_PART));
+    for (int index = 0; index < partCount; index++) {
+      List<String> part =
+          levels.subList(
+              index * LEVELS_PER_PART, Math.min(levels.size(), (index + 1) * LEVELS_PER_PART));
+      publisher.accept(
+          product.label.withSnapshotPart(index == 0, index == partCount - 1),
+          String.join("\n", part));
+    }
+    product.resultsUntilSnapshot = Math.max(SNAPSHOT_INTERVAL, levels.size());
+  }
+
+  private void publishUpdate(Product product, String text) {
+    product.resultsUntilSnapshot--;
+    publisher.accept(product.label, text);
+  }
+}

@@ -1,0 +1,85 @@
+package org.bilbrook.cli.engine;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.ResultBody;
+import org.bilbrook.protocol.ResultLabel;
+import org.junit.jupiter.api.Test;
+
+class MarketTest {
+  private final List<String> results = new ArrayList<>();
+  private final Market market = new Market(this::addResult);
+  private final Map<String, String> subscriberBook = new TreeMap<>();
+  private final Map<String, String> snapshotBook = new TreeMap<>();
+  private int snapshotCount;
+
+  @Test
+  void publishesPrivateFillsAndAnonymousTrades() {
+    market.applyOrder(1, 7, "Q48 SELL 5 10");
+    market.applyOrder(2, 8, "Q49 BUY 5 10");
+    market.applyOrder(3, 8, "Q48 BUY 2 11");
+    market.applyOrder(4, 8, "Q48 CANCEL 1");
+    market.applyOrder(5, 7, "Q48 CANCEL 1");
+    market.cancelOrders(8);
+
+    assertEquals(
+        List.of(
+            "Q48 LEVEL SELL 5 10",
+            "Q49 LEVEL BUY 5 10",
+            "Q48 gateway:8 FILL order=3 quantity=2 price=10",
+            "Q48 gateway:7 FILL order=1 quantity=2 price=10",
+            "Q48 TRADE quantity=2 price=10",
+            "Q48 LEVEL SELL 3 10",
+            "Q48 LEVEL SELL 0 10",
+            "Q49 LEVEL BUY 0 10"),
+        results);
+  }
+
+  @Test
+  void eachSnapshotEqualsBookThatUpdatesBuild() {
+    var random = new Random(1);
+
+    for (int sequence = 1; sequence <= 20 * Market.SNAPSHOT_INTERVAL; sequence++) {
+      String side = random.nextBoolean() ? "Q48 BUY " : "Q48 SELL ";
+      market.applyOrder(sequence, 0, side + random.nextInt(1, 9) + " " + random.nextInt(200));
+    }
+
+    assertTrue(snapshotCount >= 20, "snapshotCount is " + snapshotCount);
+  }
+
+  private void addResult(ResultLabel label, String text) {
+    var body = new ExpandableArrayBuffer();
+    int length = label.writeBody(body, new UnsafeBuffer(new byte[0]), 0, 0);
+    results.add(
+        body.getStringWithoutLengthAscii(0, length).replaceAll("\\p{Cntrl}", " ").trim()
+            + " "
+            + text);
+    int flags = label.getFlags();
+    if ((flags & ResultBody.FIRST_PART_FLAG) != 0) {
+      snapshotBook.clear();
+    }
+    text.lines()
+        .filter(line -> line.startsWith("LEVEL"))
+        .forEach(
+            line ->
+                applyLevel(
+                    (flags & ResultBody.SNAPSHOT_FLAG) == 0 ? subscriberBook : snapshotBook,
+                    line.split(" ", -1)));
+    if ((flags & ResultBody.LAST_PART_FLAG) != 0) {
+      assertEquals(subscriberBook, snapshotBook);
+      snapshotCount++;
+    }
+  }
+
+  private static void applyLevel(Map<String, String> book, String[] fields) {
+    book.compute(fields[1] + fields[3], (_, _) -> fields[2].equals("0") ? null : fields[2]);
+  }
+}

@@ -1,0 +1,47 @@
+# Private results, topics and snapshots
+
+## Problem
+
+A model that tried the service as an exchange ran a price-time engine on 96 products. A firm with only the role `results` read every
+other firm's fills, and a late joiner had to replay all history to get a book.
+
+## How a private result travels
+
+| | With the key, filtered by the edges | One identical batch, with sections under per-firm keys |
+|---|---|---|
+| What an early ciphertext reveals | The number of private results | Their total length too, unless each is padded to 1,024 bytes |
+| Hiding the recipient | Nothing names it | Each section needs a tag that only its firm recognizes, and equal tags or section lengths link one firm's fills |
+| Bytes at each participant, for 100,000 private results of 40 bytes a second | 3.3 MB/s of commitments, and its own results | About 7 MB/s: every payload, with a 16-byte tag and a 16-byte selector. 105 MB/s with padding |
+| The leader's work for a batch | One SHA-256 for each result, and one encryption | One encryption for each recipient |
+| Keys to manage | None | One for each firm, logged, and replaced at every revocation. A leaked one opens all recorded history |
+| Who must be trusted | The edges, which already hold every batch key | Only the replicas |
+| Topics | The same mechanism | Need edge filtering anyway |
+
+The bytes are computed from the layouts; the second design was not built. We chose the first, because topics need it in any case, and
+because the second's only gain, edges that cannot read, does not hold while edges authenticate firms and hold the batch keys.
+
+- **A third ciphertext in the tree's block** holds the private records, under a key that no firm gets. Sending them with the tree's key instead would copy
+  them once for each parent, over TLS. Their length ends the block, because a results-only ciphertext is sent ahead before its key. The key repeats
+  that length, since a trailer that was altered to 0 would otherwise drop the results silently.
+- **The commitment covers the whole record:** labels, stream numbers and a 16-byte salt. The salts are an AES key stream, one key for 256 of them.
+- **A session with topics gets an ordinary ciphertext,** which the edge makes from the results-only batch without its records. The client's path is
+  then the same for every view, and market-wide sections reach it unchanged. It costs such a session 261 bytes a batch.
+- **The leader refuses an unknown recipient,** not the ingress, whose registry may lack a firm that has just been added.
+- **`gateway:7` is a recipient too.** The first version of the example engine needed a file that maps gateways to firms, which is stale after `firm add`.
+
+## Proving that nothing is missing
+
+The plan was a counter for each stream, and the heads of the changed streams in each key. That has two defects. A head that the edge computes
+from the results that it sends proves nothing about its own omission. And a client needs all heads at its start, at any position
+in the log, which no node has. So each result carries the sequence number of its stream's previous one, written by the leader. The first result
+after a start is then checked as well as any other, with no state at the edge. An omission shows at the stream's next result, and not before.
+
+## Snapshots
+
+Every replica keeps each topic's latest complete snapshot in its state, so a start costs one lookup on a log of any length. The first and the last part are
+marked. With only a mark for the last, the parts of a publisher that crashed would join its successor's snapshot. An end at the topic's next ordinary result
+would make those parts complete. The relay holds the answer until the snapshot's last batch is released.
+
+The table is bounded by forgetting the idle topics, not by refusing new ones: a market with 96 new products a day would reach any limit.
+
+Not built: skipping the batches between a snapshot and the live end that hold none of the topics. The predecessor links would permit it.

@@ -1,0 +1,93 @@
+"""Private results, topics and snapshots, against a real local cluster."""
+
+import contextlib
+import subprocess
+from collections.abc import AsyncGenerator, Iterator
+
+import pytest
+from test_cluster import PROJECT_DIRECTORY, run_cluster, run_test
+
+from bilbrook import (
+    Acknowledgement,
+    Credentials,
+    Delivery,
+    Gateway,
+    Label,
+    MissingResultError,
+    Record,
+    Refusal,
+    RefusalReason,
+    read_feed,
+)
+from bilbrook.results import AttachedResult, StreamChecker
+
+Firms = dict[str, Credentials]
+
+
+@pytest.fixture(scope="module")
+def firms(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Firms]:
+    directory = tmp_path_factory.mktemp("results") / "cluster"
+    with run_cluster(directory) as cluster:
+        for name, roles in (("engine", "publisher"), ("acme", "participant")):
+            command = [str(PROJECT_DIRECTORY / "bin/bilbrook"), "firm", "add", name]
+            subprocess.check_call([*command, "--roles", roles], cwd=directory)
+        yield {"demo": cluster.credentials} | {
+            name: Credentials.load(directory / f"{name}.credentials") for name in ("engine", "acme")
+        }
+
+
+async def read_records(feed: AsyncGenerator[Delivery, None], last: int) -> list[Record]:
+    records: list[Record] = []
+    async with contextlib.aclosing(feed):
+        async for delivery in feed:
+            records += delivery.records
+            if delivery.position.next_sequence > last:
+                break
+    return records
+
+
+def test_each_firm_reads_its_view(firms: Firms) -> None:
+    async def publish_and_read() -> None:
+        async with Gateway(firms["engine"], is_publisher=True) as engine:
+            futures = [
+                engine.submit_snapshot_part(b"old", "Q48", is_first=True, is_last=True),
+                engine.submit_snapshot_part(b"book", "Q49", is_first=True, is_last=True),
+                engine.submit_result(b"early", topic="Q48"),
+                engine.submit_snapshot_part(b"bids", "Q48", is_first=True, is_last=False),
+                engine.submit_snapshot_part(b"asks", "Q48", is_first=False, is_last=True),
+                engine.submit_result(b"fill", recipient="acme"),
+                engine.submit_result(b"other", topic="Q50"),
+                engine.submit_result(b"lost", recipient="nobody"),
+                engine.submit_result(b"trade", topic="Q48"),
+            ]
+            first, *_, refusal, last = [await future for future in futures]
+        assert refusal == Refusal(8, RefusalReason.UNKNOWN_RECIPIENT)
+        assert isinstance(first, Acknowledgement) and isinstance(last, Acknowledgement)
+
+        own = await read_records(read_feed(firms["acme"], first.sequence), last.sequence)
+        other = await read_records(read_feed(firms["demo"], first.sequence), last.sequence)
+        assert (own[5].payload, own[5].label.recipient) == (b"fill", "acme")
+        assert other[5].payload == b""
+        assert other[5].label == Label(is_private=True, commitment=own[5].label.commitment)
+        assert own[:5] + own[6:] == other[:5] + other[6:]
+        assert (own[7].label.topic, own[7].label.stream_sequence) == ("Q48", 5)
+
+        selected = await read_records(
+            read_feed(firms["acme"], topics=["Q48", "Q49"], from_snapshot=True), last.sequence
+        )
+        assert selected == [own[index] for index in (1, 3, 4, 5, 7)]
+
+    run_test(publish_and_read())
+
+
+def test_detects_missing_result() -> None:
+    def create_result(sequence: int, previous_sequence: int) -> AttachedResult:
+        return AttachedResult(sequence, 0, Label("A", previous_sequence=previous_sequence), b"")
+
+    checker = StreamChecker("acme")
+    checker.check_results([create_result(12, 9), create_result(15, 12)], start_sequence=10)
+
+    with pytest.raises(MissingResultError, match="result 20 follows result 17 of topic A"):
+        checker.check_results([create_result(20, 17)], start_sequence=10)
+    with pytest.raises(MissingResultError):
+        StreamChecker("acme").check_results([create_result(12, 10)], start_sequence=10)
