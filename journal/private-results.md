@@ -29,6 +29,10 @@ because the second's only gain, edges that cannot read, does not hold while edge
 - **The leader refuses an unknown recipient,** not the ingress, whose registry may lack a firm that has just been added.
 - **`gateway:7` is a recipient too.** The first version of the example engine needed a file that maps gateways to firms, which is stale after `firm add`.
 
+Labelling costs the sequencer's thread 16 to 18 ns for a result without a label, 83 to 107 ns with one of 10,000 topics, and 340 to 470 ns for one of 600
+recipients. That is thread CPU time in three loops of 2 million results of 40 bytes, with log-uniform names, on a busy AMD EPYC. For 200,000 results a second, half of them private,
+it is about 5% of that thread. The effect on the latency at the peak load is not measured. Without results, a block in the tree is 4 bytes longer, its key 20, and the feed is unchanged.
+
 ## Proving that nothing is missing
 
 The plan was a counter for each stream, and the heads of the changed streams in each key. That has two defects. A head that the edge computes

@@ -5,9 +5,10 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from bilbrook import Acknowledgement, Record, Refusal, RefusalReason, relay_session
+from bilbrook import Acknowledgement, Label, Record, Refusal, RefusalReason, relay_session
 from bilbrook import gateway_messages as messages
 from bilbrook.batch import Ciphertext, decode_batch
+from bilbrook.results import decode_attached_results
 from bilbrook.wire import Probe, decode_message
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
@@ -99,3 +100,13 @@ def test_rejects_other_batch_with_valid_tag() -> None:
     substitute = Ciphertext(AESGCM(key.key).encrypt(bytes(12), other_batch, None))
 
     assert substitute.decrypt_batch(key.key, key.digest) is None
+
+
+def test_decodes_labelled_results() -> None:
+    snapshot, hidden = decode_batch(read_vector("feed", "LabelledBatch")).records
+    (attached,) = decode_attached_results(read_vector("feed", "AttachedRecord"))
+
+    assert (snapshot.payload, hidden.payload) == (b"ok", b"")
+    assert snapshot.label == Label("Q48", None, False, True, True, True, 7, 95)
+    label = Label(None, "acme", True, False, False, False, 3, 90, hidden.label.commitment)
+    assert attached == (101, 9, label, b"fill")

@@ -1,22 +1,29 @@
 package org.bilbrook.client.participant;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.ResultCursor;
+import org.bilbrook.protocol.ResultList;
+import org.bilbrook.protocol.StreamSection;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.MessageSeal;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
@@ -113,5 +120,48 @@ class FeedVectorTest {
     Matcher matcher = Pattern.compile("```hex " + name + "\n([^`]*)").matcher(page);
     assertTrue(matcher.find());
     return new UnsafeBuffer(HexFormat.of().parseHex(matcher.group(1).replaceAll("\\s", "")));
+  }
+
+  @Test
+  void mergesAttachedRecordIntoLabelledBatch() throws IOException {
+    DirectBuffer encoded = readVector("LabelledBatch");
+    BatchView batch = new BatchView().wrap(encoded, 0, encoded.capacity());
+    DirectBuffer attached = readVector("AttachedRecord");
+    var results = new ResultList();
+    new StreamSection().mergeResults(batch, attached, results);
+
+    List<String> descriptions = new ArrayList<>();
+    for (ResultCursor it = new ResultCursor().wrap(results.getRecords()); it.next(); ) {
+      descriptions.add(
+          "%d %s %s %d %d %b %s"
+              .formatted(
+                  it.getSequence(),
+                  it.getTopic(),
+                  it.getRecipient(),
+                  it.getStreamSequence(),
+                  it.getPreviousSequence(),
+                  it.isSnapshotEnd(),
+                  new String(it.copyPayload(), UTF_8)));
+    }
+
+    assertEquals(
+        List.of("100 Q48 null 7 95 true ok", "101 null acme 3 90 false fill"), descriptions);
+  }
+
+  @Test
+  void rejectsAttachedRecordAfterGapOrWithoutCommitment() throws IOException {
+    DirectBuffer encoded = readVector("LabelledBatch");
+    BatchView batch = new BatchView().wrap(encoded, 0, encoded.capacity());
+    var attached = new UnsafeBuffer(readVector("AttachedRecord"));
+    var decryptor = new BatchDecryptor();
+
+    assertNull(new ResultStreams("acme", null, decryptor).advanceStreams(batch, attached, 91));
+    assertEquals(
+        FeedException.Reason.MISSING_RESULT,
+        new ResultStreams("acme", null, decryptor).advanceStreams(batch, attached, 90).getReason());
+    attached.putByte(attached.capacity() - ResultList.SALT_LENGTH - 1, (byte) 0);
+    assertEquals(
+        FeedException.Reason.HISTORY_CHANGED,
+        new ResultStreams("acme", null, decryptor).advanceStreams(batch, attached, 91).getReason());
   }
 }
