@@ -98,6 +98,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [What a misbehaving firm costs the others](misbehaving-firms.md)
 - [Limiting the processor time of one address's handshakes](handshake-flood.md)
 - [One protocol break](protocol-break.md)
+- [Packed records](packed-records.md)
 - [Private results, topics and snapshots](private-results.md)
 
 ## Runtime

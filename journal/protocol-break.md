@@ -64,7 +64,7 @@ an i32 length for each section. A reader skips an unknown type, and an empty sec
 | Model | As in format 2 |
 | Sources | Each distinct pair of gateway and declared bound, once |
 | Source indexes, payload lengths | One bit-packed column each, with a base and a width for the batch |
-| Times | Zigzag differences between consecutive corrected times; penalties make some negative |
+| Times | Offsets from the minimum of each 16 orders; see [packed records](packed-records.md) |
 | Marks | The indexes of cancel-only orders |
 | Streams | For each public result its topic and its number in that topic. For a private one only a salted SHA-256 commitment |
 | Events | Halts, changes of a firm and UTC time. They take no sequence number |

@@ -67,7 +67,7 @@ class StoredLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "0.3.0", "0.4.0"})
   void startsOnRestoredBackup(String version) throws Exception {
     startCluster();
     Path fixture = FIXTURES.resolve(version);
