@@ -99,6 +99,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Limiting the processor time of one address's handshakes](handshake-flood.md)
 - [One protocol break](protocol-break.md)
 - [Packed records](packed-records.md)
+- [Engine supervision](engine-supervision.md)
 - [Private results, topics and snapshots](private-results.md)
 
 ## Runtime

@@ -21,6 +21,22 @@ groups:
           summary: Trading is halted, so every order is refused
           runbook: docs/operations/monitoring.md#bilbrooktradinghalted
 
+      - alert: BilbrookPublisherMissing
+        expr: max(bilbrook_sequencer_missing_publishers) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} publishers are not logged on, so orders may go unmatched"
+          runbook: docs/operations/monitoring.md#bilbrookpublishermissing
+
+      - alert: BilbrookPublisherLagging
+        expr: sum(bilbrook_relay_lagging_publishers) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A publisher's feed is replaying, silent or over a second behind
+          runbook: docs/operations/monitoring.md#bilbrookpublisherlagging
+
       - alert: BilbrookNodeDown
         expr: up{job="bilbrook"} == 0
         for: 30s

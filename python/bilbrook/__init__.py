@@ -3,7 +3,13 @@
 from bilbrook.batch import Batch, Record
 from bilbrook.credentials import Credentials
 from bilbrook.gateway import Gateway
-from bilbrook.gateway_messages import Acknowledgement, Outcome, Refusal, RefusalReason
+from bilbrook.gateway_messages import (
+    Acknowledgement,
+    OccupiedError,
+    Outcome,
+    Refusal,
+    RefusalReason,
+)
 from bilbrook.outcome_receiver import OutcomesExpiredError
 from bilbrook.participant import Delivery, FeedPosition, read_feed
 from bilbrook.relay_session import HistoryChangedError
@@ -20,6 +26,7 @@ __all__ = [
     "HistoryChangedError",
     "Label",
     "MissingResultError",
+    "OccupiedError",
     "Outcome",
     "OutcomesExpiredError",
     "Record",

@@ -32,7 +32,8 @@ class Gateway:
     milliseconds for a gateway, so orders are refused as late if other code blocks the event loop.
 
     `gateway_id` defaults to the firm's first. `reported_bound_ns` is the largest error of this
-    host's clock, if known.
+    host's clock, if known. A publisher with `is_standby` raises `OccupiedError` instead of fencing
+    a live one.
 
     `on_outcome` receives every outcome in gateway sequence, before its future is resolved. It
     starts at `outcomes_from`, or else at the first outcome that an earlier client did not confirm.
@@ -48,6 +49,7 @@ class Gateway:
         *,
         reported_bound_ns: int | None = None,
         is_publisher: bool = False,
+        is_standby: bool = False,
         receipt: str = "",
         logon_timeout_s: float | None = 30,
         outcomes_from: int | None = None,
@@ -61,6 +63,8 @@ class Gateway:
             gateway_id = credentials.gateway_ids[0]
         if gateway_id not in credentials.gateway_ids:
             raise ValueError(f"gateway_id {gateway_id} is not one of {credentials.gateway_ids}")
+        if is_standby and not is_publisher:
+            raise ValueError("is_standby needs is_publisher")
         if len(receipt) > messages.MAX_RECEIPT_LENGTH:
             raise ValueError(
                 f"receipt has {len(receipt)} characters, above {messages.MAX_RECEIPT_LENGTH}"
@@ -73,6 +77,7 @@ class Gateway:
         self._credentials = credentials
         self._gateway_id = gateway_id
         self._is_publisher = is_publisher
+        self._is_standby = is_standby
         self._logon_timeout_s = logon_timeout_s
         self._outcomes_from = outcomes_from
         self._on_outcome = on_outcome
@@ -291,6 +296,7 @@ class Gateway:
             next(self._logon_attempts),
             epoch=self._epoch,
             receipt=self.receipt,
+            is_conditional=self._is_standby,
             is_publisher=self._is_publisher,
         )
 

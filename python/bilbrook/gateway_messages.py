@@ -18,6 +18,7 @@ RECEIPT, SERVER_STATUS, ENDPOINTS, SESSION_CLOSED = 18, 19, 20, 21
 OUTCOME_REQUEST, STORED_OUTCOMES = 4, 17
 FATAL_DISCONNECT_CODES = frozenset({1, 2, 3, 4, 9})
 EVICTED_DISCONNECT_CODE = 8
+OCCUPIED_DISCONNECT_CODE = 10
 MAX_PAYLOAD_LENGTH = 1024
 MAX_RECEIPT_LENGTH = 512
 
@@ -26,6 +27,10 @@ _ORDER = struct.Struct("<iH")
 _OUTCOME_BLOCK = struct.Struct("<HHiqqqi")
 _MAX_RECORDS_LENGTH = 32_768 - 8 - _FRAME.size
 _MAX_TIME_OFFSET_NS = 2**31 - 1
+
+
+class OccupiedError(ServiceError):
+    """A standby's logon has found a live publisher. It may be repeated later."""
 
 
 class RefusalReason(IntEnum):
@@ -112,9 +117,10 @@ def encode_logon(
     epoch: int,
     is_publisher: bool,
     receipt: str,
+    is_conditional: bool = False,
 ) -> bytes:
     block = struct.pack(
-        "<qqH??qH9x",
+        "<qqH??qH8x?",
         instance_id,
         attempt,
         gateway_id,
@@ -122,6 +128,7 @@ def encode_logon(
         is_publisher,
         epoch,
         SCHEMA_VERSION,
+        is_conditional,
     )
     return _encode_message(LOGON, block, b"".join(map(encode_text, (firm, token, receipt))))
 

@@ -248,6 +248,8 @@ class IngressConnector:
             case messages.SESSION_CLOSED if link.has_logon:
                 self._handle_closed_session(link, message)
             case messages.DISCONNECT:
+                if message.unpack_fields("B")[0] == messages.OCCUPIED_DISCONNECT_CODE:
+                    raise messages.OccupiedError(message.decode_text())
                 # A standby's rejection is final only without a session, whose ingress would follow.
                 is_fatal = message.unpack_fields("B")[0] in messages.FATAL_DISCONNECT_CODES and (
                     link.has_logon or not self._has_session

@@ -14,6 +14,7 @@ from bilbrook import (
     Gateway,
     Label,
     MissingResultError,
+    OccupiedError,
     Record,
     Refusal,
     RefusalReason,
@@ -91,3 +92,13 @@ def test_detects_missing_result() -> None:
         checker.check_results([create_result(20, 17)], start_sequence=10)
     with pytest.raises(MissingResultError):
         StreamChecker("acme").check_results([create_result(12, 10)], start_sequence=10)
+
+
+def test_standby_does_not_fence_live_publisher(firms: Firms) -> None:
+    async def log_on_twice() -> None:
+        async with Gateway(firms["engine"], is_publisher=True) as engine:
+            with pytest.raises(OccupiedError):
+                await Gateway(firms["engine"], is_publisher=True, is_standby=True).__aenter__()
+            assert isinstance(await engine.submit(b"still live"), Acknowledgement)
+
+    run_test(log_on_twice())

@@ -25,6 +25,7 @@
       <validValue name="STALE" description="The same client instance made a later attempt">1</validValue>
       <validValue name="EVICTED" description="The source was evicted; the client logs on again">2</validValue>
       <validValue name="EXCLUDED" description="The source is slow; the client logs on elsewhere">3</validValue>
+      <validValue name="OCCUPIED" description="The logon is conditional, and another client is live">4</validValue>
     </enum>
     <enum name="Flag" encodingType="uint8">
       <validValue name="NO">0</validValue>
@@ -58,6 +59,7 @@
     <field name="isPublisher" id="6" type="Flag" description="Results have no window"/>
     <field name="cancelsOnDisconnect" id="7" type="Flag" description="The feed gets the end of this session"/>
     <field name="connectTimeNs" id="8" type="int64" description="The market time of the logon; for a client's first, of its connection"/>
+    <field name="isConditional" id="20" type="Flag" description="A publisher that must not fence a live one"/>
   </sbe:message>
   <sbe:message name="ClockSummaryReport" id="5" description="For each gateway about four times a second, and when its flags change. It is sent, and resent, ahead of the fragment during which it was made, and holds from the closedThroughNs of the previous fragment">
     <field name="gatewayId" id="1" type="uint16"/>

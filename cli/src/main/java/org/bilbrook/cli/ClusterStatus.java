@@ -11,7 +11,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.NodeHealth;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param haltCause null unless {@code halted}
  * @param degradedGateways gateways whose clocks are flagged, as their ingresses report them
  * @param lateParticipants firms that are replaying, silent or beyond the spread target
+ * @param publishers by firm: live, lagging or missing
  */
 record ClusterStatus(
     String cluster,
@@ -46,6 +49,7 @@ record ClusterStatus(
     @Nullable HaltCause haltCause,
     List<JsonNode> degradedGateways,
     Set<String> lateParticipants,
+    Map<String, String> publishers,
     List<Node> nodes) {
 
   /**
@@ -128,7 +132,23 @@ record ClusterStatus(
             .orElse(null),
         degradedGateways,
         lateParticipants,
+        describePublishers(sequencer.orElse(MissingNode.getInstance()), nodes),
         nodes);
+  }
+
+  private static Map<String, String> describePublishers(JsonNode sequencer, List<Node> nodes) {
+    Map<String, String> states = new TreeMap<>();
+    for (JsonNode publisher : sequencer.path("publishers")) {
+      states.put(
+          publisher.path("firm").asText(),
+          publisher.path("is_live").asBoolean() ? "live" : "missing");
+    }
+    nodes.stream()
+        .flatMap(node -> node.details().path("relay").valueStream())
+        .flatMap(worker -> worker.path("participants").valueStream())
+        .filter(feed -> feed.path("is_lagging_publisher").asBoolean())
+        .forEach(feed -> states.replace(feed.path("firm").asText(), "live", "lagging"));
+    return states;
   }
 
   String formatText() {
@@ -156,6 +176,12 @@ record ClusterStatus(
     }
     if (haltCause != null) {
       text.append("\nTrading is halted, because ").append(haltCause.getDescription()).append('.');
+    }
+    if (!publishers.isEmpty()) {
+      text.append(
+          publishers.entrySet().stream()
+              .map(entry -> entry.getKey() + " is " + entry.getValue())
+              .collect(Collectors.joining(", ", "\nPublishers: ", ".")));
     }
     text.append("\n\n").append(table).append("\nDegraded gateways: ");
     if (degradedGateways.isEmpty()) {

@@ -57,6 +57,11 @@ final class SubmitCommand implements Callable<Integer> {
   private boolean isPublisher;
 
   @Option(
+      names = "--standby",
+      description = "With --publisher: fail instead of fencing a live publisher.")
+  private boolean isStandby;
+
+  @Option(
       names = "--unconfirmed",
       description = "First print the outcomes that an earlier client did not confirm.")
   private boolean isPrintingUnconfirmed;
@@ -95,6 +100,9 @@ final class SubmitCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--outcomes-from and --unconfirmed are mutually exclusive");
     }
+    if (isStandby && !isPublisher) {
+      throw new IllegalArgumentException("--standby needs --publisher");
+    }
     Credentials credentials = Credentials.load(Objects.requireNonNull(credentialsFile));
     GatewaySettings settings =
         (gatewayId == null
@@ -104,6 +112,9 @@ final class SubmitCommand implements Callable<Integer> {
             .withOutcomesFrom(outcomesFrom == null ? 0 : outcomesFrom)
             // The printer's permits keep the first frames short instead.
             .withWarmUpTime(Duration.ZERO);
+    if (isPublisher) {
+      settings = isStandby ? settings.asStandbyPublisher() : settings.asPublisher();
+    }
     // A resubmission would count against the rate limit.
     var printer =
         new OutcomePrinter(
@@ -111,8 +122,7 @@ final class SubmitCommand implements Callable<Integer> {
             isPrintingUnconfirmed || outcomesFrom != null,
             maxOrdersPerSecond == 0 ? resubmitter::tryResubmitOrder : (_, _) -> false);
     try (printer;
-        var client =
-            GatewayClient.connect(isPublisher ? settings.asPublisher() : settings, printer)) {
+        var client = GatewayClient.connect(settings, printer)) {
       awaitEarlierOutcomes(client, printer);
       superviseSubmission(client, printer);
     } catch (TimeoutException e) {

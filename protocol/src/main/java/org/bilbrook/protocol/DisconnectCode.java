@@ -19,7 +19,9 @@ public enum DisconnectCode {
   /** The log closed the session while this ingress was stalled; the ingress is available again. */
   EVICTED(8, true),
   /** The log was restored or recovered by force since the client's first logon. */
-  HISTORY_CHANGED(9, false);
+  HISTORY_CHANGED(9, false),
+  /** The logon is conditional, and another publisher is live on this gateway. */
+  OCCUPIED(10, false);
 
   private final int code;
   private final boolean isRetryable;

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayClient;
@@ -16,34 +18,42 @@ import org.bilbrook.client.gateway.GatewayState;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.client.participant.FeedException;
 import org.bilbrook.client.participant.FeedListener;
+import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.ResultLabel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the order as a participant, and publishes each result exactly once without storing
  * anything.
  *
  * <p>The market is a deterministic function of the feed, so result {@code n} is always the same,
- * and it is published as gateway sequence number {@code n}. A logon fences the previous engine and
- * returns the first number that the log lacks, so a restarted engine replays the feed and skips the
- * results before that number. A production engine would start from its saved state.
+ * and it is published as gateway sequence number {@code n}. Every engine starts as a standby: it
+ * replays the feed, and keeps the results that it has not yet seen there. Once it is live and no
+ * other engine is, its logon returns the first number that the log lacks, and it publishes from
+ * there. A production engine would start from its saved state.
  */
 public final class ExampleEngine implements FeedListener {
   private static final long BACKPRESSURE_WAIT_NS = 1_000_000;
+  private static final long LOGON_INTERVAL_MS = 250;
 
-  private final Market market = new Market(this::publishResult);
-  private final GatewayClient publisher;
-  private final BlockingQueue<String> stopReasons;
-  private final long firstUnpublishedNumber;
+  private record Result(long number, ResultLabel label, String text) {}
+
+  private final Market market = new Market(this::addResult);
+  private final BlockingQueue<String> stopReasons = new LinkedBlockingQueue<>();
+  private final ArrayDeque<Result> unpublishedResults = new ArrayDeque<>();
+  private final int gatewayId;
+  private @Nullable GatewayClient publisher;
   private long resultCount;
 
-  private ExampleEngine(GatewayClient publisher, BlockingQueue<String> stopReasons) {
-    this.publisher = publisher;
-    this.stopReasons = stopReasons;
-    firstUnpublishedNumber = publisher.getNextGatewaySequence();
+  /** The number of this gateway's results that the log is known to have. */
+  private long publishedCount;
+
+  private ExampleEngine(int gatewayId) {
+    this.gatewayId = gatewayId;
   }
 
   /**
@@ -52,19 +62,28 @@ public final class ExampleEngine implements FeedListener {
    * @param credentials of a firm with the publisher and participant roles
    */
   public static String runEngine(Credentials credentials) throws IOException, InterruptedException {
-    BlockingQueue<String> stopReasons = new LinkedBlockingQueue<>();
-    GatewaySettings publisherSettings = GatewaySettings.create(credentials).asPublisher();
+    GatewaySettings settings = GatewaySettings.create(credentials).asStandbyPublisher();
     ParticipantSettings feedSettings = ParticipantSettings.createDefault().withStartSequence(1);
-    try (var publisher = GatewayClient.connect(publisherSettings, new Outcomes(stopReasons));
-        var _ =
-            ParticipantClient.start(
-                credentials, feedSettings, new ExampleEngine(publisher, stopReasons))) {
-      return stopReasons.take();
+    var engine = new ExampleEngine(settings.gatewayId());
+    try (var feed = ParticipantClient.start(credentials, feedSettings, engine)) {
+      while (true) {
+        String reason = engine.stopReasons.poll(LOGON_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        if (reason != null) {
+          return reason;
+        }
+        try (GatewayClient client =
+            feed.getState() == FeedState.LIVE ? engine.tryLogOn(settings) : null) {
+          if (client != null) {
+            engine.startPublishing(client);
+            return engine.stopReasons.take();
+          }
+        }
+      }
     }
   }
 
   @Override
-  public void onBatch(Delivery delivery) {
+  public synchronized void onBatch(Delivery delivery) {
     BatchView batch = delivery.getBatch();
     int payloadOffset = batch.getFirstPayloadOffset();
     for (int index = 0; index < batch.getOrderCount(); index++) {
@@ -76,8 +95,11 @@ public final class ExampleEngine implements FeedListener {
     for (int index = batch.getOrderCount(); index < batch.getRecordCount(); index++) {
       if (batch.isSessionEnd(index)) {
         market.cancelOrders(batch.getGatewayId(index));
+      } else if (publisher == null && batch.getGatewayId(index) == gatewayId) {
+        publishedCount++;
       }
     }
+    publishResults();
   }
 
   @Override
@@ -85,12 +107,43 @@ public final class ExampleEngine implements FeedListener {
     stopReasons.add("the feed ended: " + error.getMessage());
   }
 
-  private void publishResult(ResultLabel label, String text) {
-    if (++resultCount < firstUnpublishedNumber) {
-      return;
-    }
+  /** Returns null while another engine is live. */
+  private @Nullable GatewayClient tryLogOn(GatewaySettings settings)
+      throws GatewayException, InterruptedException {
     try {
-      while (publisher.submitResult(label, text.getBytes(US_ASCII)) == GatewayClient.BACKPRESSURE) {
+      return GatewayClient.connect(settings, new Outcomes(stopReasons));
+    } catch (GatewayException e) {
+      if (e.isOccupied()) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private synchronized void startPublishing(GatewayClient client) {
+    publisher = client;
+    publishedCount = client.getNextGatewaySequence() - 1;
+    publishResults();
+  }
+
+  private void addResult(ResultLabel label, String text) {
+    unpublishedResults.addLast(new Result(++resultCount, label, text));
+  }
+
+  private void publishResults() {
+    while (!unpublishedResults.isEmpty()
+        && (publisher != null || unpublishedResults.getFirst().number() <= publishedCount)) {
+      Result result = unpublishedResults.removeFirst();
+      if (publisher != null && result.number() > publishedCount) {
+        submitResult(publisher, result);
+      }
+    }
+  }
+
+  private static void submitResult(GatewayClient client, Result result) {
+    try {
+      while (client.submitResult(result.label(), result.text().getBytes(US_ASCII))
+          == GatewayClient.BACKPRESSURE) {
         LockSupport.parkNanos(BACKPRESSURE_WAIT_NS);
       }
     } catch (GatewayException e) {
@@ -109,7 +162,7 @@ public final class ExampleEngine implements FeedListener {
 
     @Override
     public void onStateChanged(GatewayState state, String reason) {
-      if (state.isFinal()) {
+      if (state.isFinal() && state != GatewayState.OCCUPIED) {
         stopReasons.add("the publisher is " + state + ": " + reason);
       }
     }

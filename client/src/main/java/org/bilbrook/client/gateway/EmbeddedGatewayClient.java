@@ -454,7 +454,12 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     @Override
     public void onRejected(DisconnectCode code, String reason) {
       stopClient(
-          code == DisconnectCode.FENCED ? GatewayState.FENCED : GatewayState.REJECTED, reason);
+          switch (code) {
+            case FENCED -> GatewayState.FENCED;
+            case OCCUPIED -> GatewayState.OCCUPIED;
+            default -> GatewayState.REJECTED;
+          },
+          reason);
     }
   }
 }

@@ -306,7 +306,8 @@ public final class GatewayClient implements AutoCloseable {
 
   private void checkRunning() throws GatewayException {
     if (state.isFinal()) {
-      throw new GatewayException("the client is " + state + ": " + stateReason);
+      throw new GatewayException(
+          "the client is " + state + ": " + stateReason, state == GatewayState.OCCUPIED);
     }
     if (client.isCloseRequested()) {
       throw new GatewayException("the client is CLOSED: closed by the application");

@@ -20,7 +20,8 @@ import org.bilbrook.transport.TlsMaterial;
  * @param ingresses ingress workers in order of preference
  * @param security returns the TLS configuration for an ingress
  * @param isPublisher whether the client publishes results, which have no window and are never
- *     refused, instead of orders
+ *     refused for load, instead of orders
+ * @param isConditional whether the publisher's logon fails instead of fencing a live one
  * @param maxBufferedBytes memory for orders without an outcome, allocated on demand; beyond it,
  *     {@code submit} signals backpressure
  * @param logonTimeout how long {@link GatewayClient#connect} waits for the first logon
@@ -38,6 +39,7 @@ public record GatewaySettings(
     Function<Endpoint, Security> security,
     ClockSource clockSource,
     boolean isPublisher,
+    boolean isConditional,
     long maxBufferedBytes,
     Duration logonTimeout,
     Duration warmUpTime,
@@ -116,6 +118,7 @@ public record GatewaySettings(
         security,
         SystemClockSource.createWithoutBound(),
         false,
+        false,
         DEFAULT_MAX_BUFFERED_BYTES,
         DEFAULT_LOGON_TIMEOUT,
         DEFAULT_WARM_UP_TIME,
@@ -132,6 +135,26 @@ public record GatewaySettings(
   public GatewaySettings asPublisher() {
     return withOptions(
         clockSource, true, maxBufferedBytes, logonTimeout, warmUpTime, receipt, outcomesFrom);
+  }
+
+  /**
+   * Like {@link #asPublisher}, but ends as {@link GatewayState#OCCUPIED} if a publisher is live.
+   */
+  public GatewaySettings asStandbyPublisher() {
+    return new GatewaySettings(
+        firm,
+        token,
+        gatewayId,
+        ingresses,
+        security,
+        clockSource,
+        true,
+        true,
+        maxBufferedBytes,
+        logonTimeout,
+        warmUpTime,
+        receipt,
+        outcomesFrom);
   }
 
   public GatewaySettings withMaxBufferedBytes(long value) {
@@ -191,6 +214,7 @@ public record GatewaySettings(
         security,
         clockSource,
         isPublisher,
+        isConditional,
         maxBufferedBytes,
         logonTimeout,
         warmUpTime,

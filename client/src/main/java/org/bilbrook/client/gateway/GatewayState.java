@@ -8,6 +8,8 @@ public enum GatewayState {
   LOGGED_ON,
   /** Final: another client logged on as this gateway, and receives the outstanding outcomes. */
   FENCED,
+  /** Final: the client is a standby, and another publisher is live on its gateway. */
+  OCCUPIED,
   /**
    * Final: the service rejected the credentials, the gateway identifier or the protocol, or its log
    * was restored.

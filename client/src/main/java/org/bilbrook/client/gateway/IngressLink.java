@@ -199,6 +199,7 @@ final class IngressLink implements ConnectionHandler {
             .isReconnect(encodeFlag(isReconnect))
             .epoch(epoch)
             .isPublisher(encodeFlag(settings.isPublisher()))
+            .isConditional(encodeFlag(settings.isConditional()))
             .maxVersion(SCHEMA_VERSION)
             .firm(settings.firm())
             .token(settings.token())

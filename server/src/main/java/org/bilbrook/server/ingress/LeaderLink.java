@@ -248,6 +248,8 @@ final class LeaderLink {
             .cancelsOnDisconnect(session.cancelsOnDisconnect ? Flag.YES : Flag.NO)
             .connectTimeNs(marketClock.getTimeNs() - (clock.nanoTime() - session.connectTimeNs))
             .isPublisher(session.isPublisher() ? Flag.YES : Flag.NO)
+            .isConditional(
+                session.logon.isConditional() && session.isPublisher() ? Flag.YES : Flag.NO)
             .isReconnect(session.logon.isReconnect() ? Flag.YES : Flag.NO);
     if (!connection.send(scratch, 0, request.limit())) {
       connection.close("the leader does not read logon requests");

@@ -451,6 +451,14 @@ final class SessionTable {
               DisconnectCode.FENCED,
               "another client logged on as gateway " + session.gatewayId,
               nowNs);
+      case OCCUPIED -> {
+        // A standby gets this answer repeatedly, so it is neither logged nor counted as an error.
+        removeSession(session);
+        replies.sendDisconnect(
+            session.connection,
+            DisconnectCode.OCCUPIED,
+            "another publisher is live as gateway " + session.gatewayId);
+      }
       case EXCLUDED ->
           detachSession(
               session, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");

@@ -19,6 +19,7 @@ final class ParticipantSession {
 
   private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SILENCE_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_PUBLISHER_BACKLOG_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_S = 5;
 
   final FeedWriter writer;
@@ -77,7 +78,9 @@ final class ParticipantSession {
         path.getCompensationNs(),
         backlogNs,
         path.isOutlier(),
-        isLate);
+        isLate,
+        firm.hasRole(FirmRole.PUBLISHER)
+            && (!isLive() || writer.isSilent() || backlogNs > MAX_PUBLISHER_BACKLOG_NS));
   }
 
   /** Applies the timeouts, and sends a heartbeat if no key was sent during the last interval. */

@@ -9,6 +9,8 @@ package org.bilbrook.server.relay;
  *     that is not in the spool
  * @param isPathOutlier whether its delay is not pinned, and far above the median of its zone
  * @param isLate whether it is catching up, silent or beyond the spread target
+ * @param isLaggingPublisher whether its firm is a publisher, and it is replaying, silent or over a
+ *     second behind
  */
 public record ParticipantStatus(
     int firmId,
@@ -18,4 +20,5 @@ public record ParticipantStatus(
     int compensationNs,
     long backlogNs,
     boolean isPathOutlier,
-    boolean isLate) {}
+    boolean isLate,
+    boolean isLaggingPublisher) {}

@@ -104,6 +104,11 @@ public final class RelayService {
         () -> countParticipants(worker, ParticipantStatus::isLate),
         labels);
     metrics.addGauge(
+        "relay_lagging_publishers",
+        "Publishers' feeds that are replaying, silent or over a second behind",
+        () -> countParticipants(worker, ParticipantStatus::isLaggingPublisher),
+        labels);
+    metrics.addGauge(
         "relay_path_outliers",
         "Feeds whose measured delay is far above the median of their firm's zone",
         () -> countParticipants(worker, ParticipantStatus::isPathOutlier),

@@ -21,6 +21,7 @@ final class HaltSwitch {
   private final ReplicatedLog log;
   private final ProposalTracker proposals;
   private boolean isSpaceExhausted;
+  private boolean isPublisherMissing;
   private long feedOutageNs;
   private boolean isFeedHaltLogged;
   private TradingDecision decision;
@@ -54,7 +55,32 @@ final class HaltSwitch {
   }
 
   boolean isHalted() {
-    return isSpaceExhausted || isFeedDown() || decision.findHaltCause(log) != null;
+    return findCause() != null;
+  }
+
+  /** Returns null while trading is open. */
+  @Nullable HaltCause findCause() {
+    HaltCause cause = decision.findHaltCause(log);
+    if (cause != null) {
+      return cause;
+    } else if (isFeedDown()) {
+      return HaltCause.NO_FEED;
+    } else if (isSpaceExhausted) {
+      return HaltCause.DISK_SPACE;
+    }
+    return isPublisherMissing ? HaltCause.NO_PUBLISHER : null;
+  }
+
+  boolean isPublisherMissing() {
+    return isPublisherMissing;
+  }
+
+  void setPublisherMissing(boolean isMissing) {
+    if (isMissing != isPublisherMissing) {
+      LOG.warn(
+          isMissing ? "Halting: no publisher is logged on" : "Resuming: a publisher is logged on");
+    }
+    isPublisherMissing = isMissing;
   }
 
   boolean isFeedDown() {

@@ -128,6 +128,7 @@ final class LeaderWarmUp {
             .cancelsOnDisconnect(Flag.NO)
             .connectTimeNs(0)
             .isPublisher(Flag.NO)
+            .isConditional(Flag.NO)
             .limit());
   }
 

@@ -18,6 +18,7 @@ import org.bilbrook.server.replica.metrics.SequencerCounters;
 import org.bilbrook.server.replica.session.IngressMeter;
 import org.bilbrook.server.replica.session.LeaderSessions;
 import org.bilbrook.server.replica.session.OutcomeDispatcher;
+import org.bilbrook.server.replica.session.PublisherMonitor;
 import org.bilbrook.server.replica.session.Source;
 import org.bilbrook.server.replica.session.SourceLink;
 import org.bilbrook.server.replica.session.SourceManager;
@@ -68,6 +69,8 @@ final class Leadership {
   private final DocumentChanger documents;
   private final HaltSwitch halt;
   private final TopologyLog topology;
+  private final ReplicatedState state;
+  private final SequencerCounters counters;
   private PublishableModel model;
   private int entryLength;
   private long dispatchedBatchNumber = -1;
@@ -95,6 +98,8 @@ final class Leadership {
     this.services = services;
     this.models = models;
     this.topology = topology;
+    this.state = state;
+    this.counters = counters;
     fits = new MarketFitUpdater(services, state);
     histories = new ClockHistories(state.copyClockHistories());
     models.setHistoryLookup(histories::getHistory);
@@ -139,6 +144,7 @@ final class Leadership {
     lastStatusNs = nowNs;
     lastTickNs = nowNs;
     lastModelNs = nowNs;
+    supervisePublishers();
   }
 
   long getTerm() {
@@ -247,10 +253,12 @@ final class Leadership {
       sources.evictStalledSources(
           elapsedNs, proposals.getUsualCommitNs(), hasConnected, isLogConfirmed);
     }
+    supervisePublishers();
     if (nowNs - lastStatusNs >= SourceLink.STATUS_INTERVAL_NS) {
       lastStatusNs = nowNs;
       dispatcher.sendLimitedGateways();
       updateCommitDelays();
+      counters.publishers = sessions.getPublishers().createStatuses();
       sources.sendStatuses(nowNs);
     }
     byte[] fit = fits.pollFit(nowNs);
@@ -263,8 +271,16 @@ final class Leadership {
 
   void close() {
     sessions.getSources().forEach(source -> source.setPaused(false));
+    counters.publishers = List.of();
     documents.failPendingChange();
     halt.failPendingChange();
+  }
+
+  private void supervisePublishers() {
+    PublisherMonitor publishers = sessions.getPublishers();
+    publishers.setRegistry(state.getRegistry());
+    long timeoutNs = services.settings().publisherTimeoutNs();
+    halt.setPublisherMissing(timeoutNs > 0 && publishers.getUnservedNs() >= timeoutNs);
   }
 
   private boolean canPropose() {

@@ -21,6 +21,7 @@ import org.bilbrook.server.replica.log.LogNodeService;
 import org.bilbrook.server.replica.metrics.SequencerCounters;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
+import org.bilbrook.server.replica.session.PublisherMonitor;
 import org.bilbrook.server.replica.state.HaltCause;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -36,7 +37,8 @@ public final class ReplicaService {
       @Nullable Long keptSequence,
       boolean halted,
       @Nullable HaltCause haltCause,
-      long evictions) {}
+      long evictions,
+      List<PublisherMonitor.Status> publishers) {}
 
   private ReplicaService() {}
 
@@ -139,7 +141,8 @@ public final class ReplicaService {
                 counters.getKeptSequence(),
                 counters.haltCause.get() != null,
                 counters.haltCause.get(),
-                counters.evictionCount.get()));
+                counters.evictionCount.get(),
+                counters.publishers));
     context.addAdminCommand("sequencer.stages", _ -> counters.stages.drainSummaries());
     NodeMetrics metrics = context.getMetrics();
     counters.stages.addMetrics(metrics);
@@ -151,6 +154,11 @@ public final class ReplicaService {
         "sequencer_halted",
         "1 while orders are refused as HALTED",
         () -> counters.haltCause.get() == null ? 0 : 1);
+    metrics.addGauge(
+        "sequencer_missing_publishers",
+        "On the leader, firms with the publisher role that have had no session for a second",
+        () ->
+            counters.publishers.stream().filter(publisher -> !publisher.isLive()).toList().size());
     metrics.addCounter(
         "sequencer_evictions",
         "Ingress workers evicted by this replica",

@@ -381,7 +381,14 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     if (cause == null && leadership != null && leadership.getHaltSwitch().isFeedDown()) {
       cause = HaltCause.NO_FEED;
     }
-    counters.haltCause.setRelease(cause == null && state.isHalted() ? HaltCause.DISK_SPACE : cause);
+    if (cause == null && state.isHalted()) {
+      cause = HaltCause.DISK_SPACE;
+    } else if (cause == null
+        && leadership != null
+        && leadership.getHaltSwitch().isPublisherMissing()) {
+      cause = HaltCause.NO_PUBLISHER;
+    }
+    counters.haltCause.setRelease(cause);
   }
 
   private void sendHeartbeats(long nowNs) {

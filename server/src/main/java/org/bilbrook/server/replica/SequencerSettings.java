@@ -13,9 +13,12 @@ import org.bilbrook.server.node.config.HostSize;
  * @param maxEntriesInFlight how many log entries may be uncommitted; beyond it, slots accumulate
  *     into a larger batch. In a backlog an entry covers about 3 ms of orders, so 3 ms times this
  *     count must exceed the commit latency, or the backlog grows; see journal/many-machines.md
+ * @param publisherTimeoutNs trading halts after this long without a publisher. It is 0, for never,
+ *     by default, because a market can run without an engine; set it if orders must not pile up
+ *     unmatched. See journal/engine-supervision.md
  */
 public record SequencerSettings(
-    long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight) {
+    long evictionTimeoutNs, long modelIntervalNs, int maxEntriesInFlight, long publisherTimeoutNs) {
   public static final SequencerSettings DEFAULTS =
       createDefaults(HostSize.MIN_LARGE_HOST_CORE_COUNT);
 
@@ -23,11 +26,12 @@ public record SequencerSettings(
     checkMinimum("eviction_timeout", evictionTimeoutNs, 1, "ns");
     checkMinimum("model_interval", modelIntervalNs, 1, "ns");
     checkMinimum("max_entries_in_flight", maxEntriesInFlight, 1, "");
+    checkMinimum("publisher_timeout", publisherTimeoutNs, 0, "ns");
   }
 
   /** Returns the defaults, or the small-host profile if {@code coreCount} is below 8. */
   public static SequencerSettings createDefaults(int coreCount) {
     return new SequencerSettings(
-        HostSize.isSmall(coreCount) ? 750_000_000 : 250_000_000, 400_000_000, 64);
+        HostSize.isSmall(coreCount) ? 750_000_000 : 250_000_000, 400_000_000, 64, 0);
   }
 }

@@ -28,7 +28,7 @@ class ProtocolVectorTest {
     UnsafeBuffer message = readVector("Logon");
 
     assertEquals(
-        new Logon(7, 258, 1, false, false, 0, "acme", "t0", "r1"),
+        new Logon(7, 258, 1, false, false, false, 0, "acme", "t0", "r1"),
         Logon.decode(message, 0, message.capacity()));
   }
 

@@ -119,6 +119,7 @@ final class ScriptedSource implements ConnectionHandler {
             .attempt(attempt)
             .isPublisher(isPublisher ? Flag.YES : Flag.NO)
             .cancelsOnDisconnect(cancelsOnDisconnect ? Flag.YES : Flag.NO)
+            .isConditional(Flag.NO)
             .connectTimeNs(0)
             .isReconnect(attempt > 1 ? Flag.YES : Flag.NO);
     connection.send(message, 0, request.limit());

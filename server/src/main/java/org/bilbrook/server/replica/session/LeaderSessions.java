@@ -19,6 +19,7 @@ public final class LeaderSessions {
   private final long[] sessionIds = new long[Limits.MAX_GATEWAY_COUNT];
   private final List<Source> sources = new ArrayList<>();
   private final SessionEnds ends = new SessionEnds();
+  private final PublisherMonitor publishers = new PublisherMonitor(this);
   private final BitSet changedGatewayIds = new BitSet();
 
   public LeaderSessions(Session[] committedSessions) {
@@ -92,6 +93,10 @@ public final class LeaderSessions {
     sessions[gatewayId] = session;
     changedGatewayIds.set(gatewayId);
     attachSource(gatewayId);
+  }
+
+  public PublisherMonitor getPublishers() {
+    return publishers;
   }
 
   SessionEnds getEnds() {

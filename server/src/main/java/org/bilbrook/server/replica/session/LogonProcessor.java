@@ -81,6 +81,12 @@ final class LogonProcessor {
       rejectLogon(request, CloseReason.STALE);
       return;
     }
+    if (!isSameInstance
+        && request.isConditional()
+        && (!sessions.getPublishers().isVacant(gatewayId) || hasDeferredLogon(gatewayId))) {
+      rejectLogon(request, CloseReason.OCCUPIED);
+      return;
+    }
     if (!trySupersedeDeferredLogon(request, isSameInstance)) {
       return;
     }
@@ -111,6 +117,7 @@ final class LogonProcessor {
       LogonRequest request, Source source, Session previous, @Nullable Source previousSource) {
     int gatewayId = request.gatewayId();
     boolean isSameInstance = previous.clientInstanceId() == request.clientInstanceId();
+    sessions.getPublishers().recordLogon(gatewayId);
     boolean hasOrders = request.isReconnect() && !request.isPublisher();
     // The horizon may pass this floor only once the source has closed the same slots.
     long floorNs = outages.getFloorNs();

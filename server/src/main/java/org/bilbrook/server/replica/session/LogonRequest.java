@@ -17,6 +17,7 @@ record LogonRequest(
     long attempt,
     boolean isReconnect,
     boolean isPublisher,
+    boolean isConditional,
     boolean cancelsOnDisconnect,
     long connectTimeNs,
     long receiveTimeNs) {
@@ -30,6 +31,7 @@ record LogonRequest(
         decoder.attempt(),
         decoder.isReconnect() == Flag.YES,
         decoder.isPublisher() == Flag.YES,
+        decoder.isConditional() == Flag.YES,
         decoder.cancelsOnDisconnect() == Flag.YES,
         Math.min(decoder.connectTimeNs(), receiveTimeNs),
         receiveTimeNs);
@@ -50,6 +52,7 @@ record LogonRequest(
             attempt,
             isReconnect,
             isPublisher,
+            isConditional,
             cancelsOnDisconnect,
             Math.min(connectTimeNs, marketTimeNs),
             marketTimeNs);

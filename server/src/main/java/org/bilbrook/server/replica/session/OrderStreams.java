@@ -247,6 +247,11 @@ final class OrderStreams {
       dispatcher.rewindGateway(gatewayId);
       return;
     }
+    if (overlap == null && sessions.getPublishers().isPublisher(gatewayId)) {
+      // The log must show that it is absent. Its results have no window, and are already queued.
+      closeSession(gatewayId, CloseReason.STALE);
+      return;
+    }
     disconnectedGatewayIds.set(gatewayId);
     if (session.endState() == Session.EndState.CONNECTED) {
       sessions.setSession(gatewayId, session.toDisconnected());

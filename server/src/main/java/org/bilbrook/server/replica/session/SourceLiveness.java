@@ -111,6 +111,7 @@ final class SourceLiveness {
         unreadNs = Math.max(unreadNs, link.getRoundTripNs());
       }
     }
+    sessions.getPublishers().advanceTime(canLogOn ? elapsedNs : 0);
     ends.advanceLeases(
         canLogOn ? elapsedNs : 0,
         unreadNs,

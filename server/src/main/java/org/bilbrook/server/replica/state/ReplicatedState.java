@@ -311,6 +311,10 @@ public final class ReplicatedState {
     return registry.findFirm(recipient) == null ? firmsByGatewayAlias.get(recipient) : recipient;
   }
 
+  public FirmRegistry getRegistry() {
+    return registry;
+  }
+
   public OutcomeStore getOutcomes() {
     return outcomes;
   }
