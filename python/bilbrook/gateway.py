@@ -397,6 +397,9 @@ class Gateway:
 
     def _process_outcomes(self, message: Message) -> None:
         if self._error is None and self._link:
+            if self._sender and self._frame_step_count is None:
+                # The session's first frame must resend orders that these outcomes can discard.
+                self._send_frame(self._link)
             self._receiver.process_message(self._link.connection, message)
             self._confirmation.schedule_confirmation(self._link.allowance_bytes)
             self._has_progress.set()

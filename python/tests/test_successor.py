@@ -133,3 +133,34 @@ def test_confirms_no_outcome_whose_callback_raises(callback_name: str) -> None:
     with pytest.raises(ServiceError, match=r"callback failed: OSError\('full'\)"):
         enter_gateway(script, **{callback_name: mock.Mock(side_effect=OSError("full"))})
     assert confirmed_sequences == {0}
+
+
+def test_resends_order_whose_outcome_arrives_with_reconnection() -> None:
+    """The previous ingress can deliver an order after the leader has answered the next logon."""
+
+    async def read_first_frame_with_orders(connection: ScriptedConnection) -> tuple[int, int]:
+        while True:
+            first, count = (await connection.read_request(messages.FRAME)).unpack_fields("q68xH")
+            if count:
+                return first, count
+
+    async def run_client() -> None:
+        cluster = ScriptedCluster()
+        with mock.patch.object(ingress_connector.Connection, "open", cluster.open_connection):
+            logon = asyncio.create_task(accept_logon(cluster))
+            async with Gateway(CREDENTIALS) as gateway:
+                first_outcome = gateway.submit(b"first")
+                connection = await logon
+                await read_first_frame_with_orders(connection)
+                connection.raise_error(ConnectionResetError())
+                connection = await accept_logon(cluster)
+                connection.send_acknowledgement(FIRST_OWN_SEQUENCE, 71)
+                await first_outcome
+
+                gateway.submit(b"second").cancel()
+                gateway.flush()
+
+                assert await read_first_frame_with_orders(connection) == (FIRST_OWN_SEQUENCE, 1)
+                assert await read_first_frame_with_orders(connection) == (FIRST_OWN_SEQUENCE + 1, 1)
+
+    VirtualTimeSelector().run_coroutine(asyncio.wait_for(run_client(), 10))
