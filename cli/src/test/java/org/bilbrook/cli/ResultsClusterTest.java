@@ -35,6 +35,9 @@ class ResultsClusterTest {
   @TempDir static Path directory;
   private static LocalCluster cluster;
 
+  /** {@code --no-follow} could stop before a result of the last 250 ms. */
+  private static long lastSequence;
+
   @BeforeAll
   static void startCluster() throws Exception {
     cluster =
@@ -148,13 +151,19 @@ class ResultsClusterTest {
             "rival",
             "--from",
             sequences.getFirst(),
-            "--no-follow",
+            "--to",
+            lastSequence,
             "--topics",
             topics.getLast() + "," + topics.get(7)));
     assertEquals(
         topics,
         readPayloads(
-            "rival", "--from-snapshot", "--no-follow", "--topics", String.join(",", topics)));
+            "rival",
+            "--from-snapshot",
+            "--to",
+            lastSequence,
+            "--topics",
+            String.join(",", topics)));
   }
 
   @Test
@@ -177,7 +186,7 @@ class ResultsClusterTest {
     publishResults("{\"payload\": \"a4\", \"topic\": \"A\"}");
 
     List<JsonNode> results =
-        readFeed("press", "--topics", "A,B,unused", "--from-snapshot", "--no-follow");
+        readFeed("press", "--topics", "A,B,unused", "--from-snapshot", "--to", lastSequence);
 
     assertEquals(
         List.of("a1 2", "a2 3", "b2 3", "a3 4", "incomplete 5", "a4 6"),
@@ -196,7 +205,7 @@ class ResultsClusterTest {
             .toArray(String[]::new));
 
     List<String> payloads =
-        readPayloads("rival", "--topics", "large", "--from-snapshot", "--no-follow");
+        readPayloads("rival", "--topics", "large", "--from-snapshot", "--to", lastSequence);
 
     assertEquals(-1, Arrays.mismatch(parts.toArray(), payloads.toArray()));
   }
@@ -204,7 +213,10 @@ class ResultsClusterTest {
   private static List<Long> publishResults(String... lines) throws IOException {
     CommandResult result = runPublisher(String.join("\n", lines));
     assertEquals(0, result.exitStatus(), () -> result.output().lines().toList().getLast());
-    return parseLines(result.output()).stream().map(it -> it.path("sequence").asLong()).toList();
+    List<Long> sequences =
+        parseLines(result.output()).stream().map(it -> it.path("sequence").asLong()).toList();
+    lastSequence = sequences.getLast();
+    return sequences;
   }
 
   private static CommandResult runPublisher(String input) {

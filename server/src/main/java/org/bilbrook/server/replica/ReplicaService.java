@@ -18,10 +18,10 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.replica.health.PlacementService;
 import org.bilbrook.server.replica.log.LogNodeService;
+import org.bilbrook.server.replica.metrics.PublisherStatus;
 import org.bilbrook.server.replica.metrics.SequencerCounters;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
-import org.bilbrook.server.replica.session.PublisherMonitor;
 import org.bilbrook.server.replica.state.HaltCause;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -38,7 +38,7 @@ public final class ReplicaService {
       boolean halted,
       @Nullable HaltCause haltCause,
       long evictions,
-      List<PublisherMonitor.Status> publishers) {}
+      List<PublisherStatus> publishers) {}
 
   private ReplicaService() {}
 

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.bilbrook.core.health.NodeReport;
-import org.bilbrook.server.replica.session.PublisherMonitor;
 import org.bilbrook.server.replica.state.HaltCause;
 import org.bilbrook.server.replica.state.RestorePoint;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,7 @@ public final class SequencerCounters {
   public final AtomicLong evictionCount = new AtomicLong();
   public final AtomicLong suspicionCount = new AtomicLong();
   public volatile List<NodeReport> ingressReports = List.of();
-  public volatile List<PublisherMonitor.Status> publishers = List.of();
+  public volatile List<PublisherStatus> publishers = List.of();
   public final AtomicLong leadershipCount = new AtomicLong();
   public final AtomicLong modelCount = new AtomicLong();
 

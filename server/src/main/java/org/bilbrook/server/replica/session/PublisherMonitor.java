@@ -7,6 +7,7 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
+import org.bilbrook.server.replica.metrics.PublisherStatus;
 import org.bilbrook.server.replica.state.Session;
 
 /**
@@ -16,9 +17,6 @@ import org.bilbrook.server.replica.state.Session;
 public final class PublisherMonitor {
   /** A healthy publisher moves to another ingress well within this time. */
   private static final long VACANCY_NS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A firm with the publisher role. */
-  public record Status(String firm, boolean isLive) {}
 
   private final LeaderSessions sessions;
   private final long[] absentTimesNs = new long[Limits.MAX_GATEWAY_COUNT];
@@ -53,7 +51,7 @@ public final class PublisherMonitor {
     return unservedNs;
   }
 
-  public List<Status> createStatuses() {
+  public List<PublisherStatus> createStatuses() {
     return firms.stream().map(this::createStatus).toList();
   }
 
@@ -85,7 +83,7 @@ public final class PublisherMonitor {
         || sessions.getSession(gatewayId).equals(Session.NONE);
   }
 
-  private Status createStatus(Firm firm) {
-    return new Status(firm.name(), !firm.gatewayIds().stream().allMatch(this::isVacant));
+  private PublisherStatus createStatus(Firm firm) {
+    return new PublisherStatus(firm.name(), !firm.gatewayIds().stream().allMatch(this::isVacant));
   }
 }
