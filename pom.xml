@@ -164,6 +164,8 @@
             <systemPropertyVariables>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
+              <!-- On any processor, so that a seed gives the same simulation everywhere. -->
+              <bilbrook.sessionTags>true</bilbrook.sessionTags>
             </systemPropertyVariables>
           </configuration>
         </plugin>

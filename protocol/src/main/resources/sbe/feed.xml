@@ -71,7 +71,7 @@
     <field name="pathCompensationNs" id="5" type="int32"/>
     <field name="clockBoundNs" id="6" type="int32"/>
     <field name="key" id="7" type="Bytes16"/>
-    <field name="digest" id="8" type="Sha256" description="Of the ciphertext and its tag"/>
+    <field name="digest" id="8" type="Sha256" description="Of the ciphertext and its tag; see the flag sessionTag"/>
     <field name="flags" id="9" type="FeedFlags"/>
     <field name="maxLeadNs" id="10" type="int32" description="No firm has the batch earlier than this before the release time"/>
   </sbe:message>

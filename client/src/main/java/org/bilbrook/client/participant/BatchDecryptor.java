@@ -1,9 +1,7 @@
 package org.bilbrook.client.participant;
 
 import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.Objects;
-import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
@@ -12,6 +10,7 @@ import org.bilbrook.protocol.ResultCursor;
 import org.bilbrook.protocol.StreamSection;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.MessageSeal;
+import org.bilbrook.protocol.feed.SessionTagCipher;
 import org.bilbrook.protocol.sbe.feed.CiphertextDecoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatDecoder;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
@@ -30,11 +29,12 @@ public final class BatchDecryptor {
   final KeyDecoder keyDecoder = new KeyDecoder();
   final HeartbeatDecoder heartbeatDecoder = new HeartbeatDecoder();
   final CiphertextDecoder ciphertextDecoder = new CiphertextDecoder();
+  final SessionTagCipher tagCipher = new SessionTagCipher();
   final SharedBufferPool ciphertexts = new SharedBufferPool();
   final StreamSection section = new StreamSection();
   final ResultCursor results = new ResultCursor();
   private final byte[] commitment = new byte[StreamSection.COMMITMENT_LENGTH];
-  private final BatchCipher cipher;
+  final BatchCipher cipher;
   private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
   private final BatchView batch = new BatchView();
   private @Nullable PublishedModel latestModel;
@@ -48,19 +48,7 @@ public final class BatchDecryptor {
   public BatchDecryptor(MessageDigest sha256) {
     cipher = new BatchCipher(sha256);
     BatchCipher.warmUp();
-  }
-
-  /** Computes the digest on arrival, which keeps it out of the time between key and delivery. */
-  SharedBuffer storeCiphertext(long batchNumber, DirectBuffer buffer, int offset, int length) {
-    SharedBuffer ciphertext = ciphertexts.acquireBuffer(batchNumber, buffer, offset, length);
-    ciphertext.computeDigest(cipher);
-    return ciphertext;
-  }
-
-  /** Returns whether {@code pending} has the ciphertext whose digest its key names. */
-  boolean isAuthentic(PendingBatch pending) {
-    return pending.ciphertext != null
-        && Arrays.equals(pending.digest, pending.ciphertext.computeDigest(cipher));
+    SessionTagCipher.warmUp();
   }
 
   /** Decrypts an authentic batch into a view that is valid until the next call. */

@@ -10,7 +10,14 @@ final class PendingBatch {
   final byte[] key = new byte[BatchCipher.KEY_LENGTH];
   final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
   final ResultList results = new ResultList();
+
+  /** The session tag of {@link #ciphertext}, padded like {@link #digest}, if {@link #hasTag}. */
+  final byte[] computedTag = new byte[BatchCipher.DIGEST_LENGTH];
+
   @Nullable SharedBuffer ciphertext;
+  long ciphertextIndex;
+  boolean hasTag;
+  boolean isTagged;
   boolean hasKey;
   long hash;
   long releaseTimeNs;
@@ -33,6 +40,7 @@ final class PendingBatch {
     pathCompensationNs = message.pathCompensationNs();
     clockBoundNs = message.clockBoundNs();
     maxLeadNs = message.maxLeadNs();
+    isTagged = message.flags().sessionTag();
     isLate = message.flags().late();
     isHeld = message.flags().hold();
     isReplayed = message.flags().replayed();

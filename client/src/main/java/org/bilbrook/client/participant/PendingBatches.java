@@ -1,9 +1,14 @@
 package org.bilbrook.client.participant;
 
+import java.security.MessageDigest;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import javax.crypto.SecretKey;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.feed.SessionTagCipher;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +21,12 @@ final class PendingBatches {
   private final BatchDecryptor decryptor;
   private final Long2ObjectHashMap<PendingBatch> batchesByNumber = new Long2ObjectHashMap<>();
   private final ArrayDeque<PendingBatch> spares = new ArrayDeque<>();
+  private @Nullable SecretKey tagKey;
+  private long receivedCiphertextCount;
+
+  /** Whether the last key of a long ciphertext had a session tag. */
+  private boolean isTagExpected;
+
   private long ciphertextBytes;
   private int keyCount;
 
@@ -23,11 +34,21 @@ final class PendingBatches {
     this.decryptor = decryptor;
   }
 
+  /** Takes the {@code secret} of the {@code LogonReply}, which precedes every batch. */
+  void setSecret(byte[] secret) {
+    tagKey = SessionTagCipher.deriveKey(secret);
+  }
+
+  /** Hashes on arrival, which keeps that out of the time between key and delivery. */
   void addCiphertext(long batchNumber, DirectBuffer buffer, int offset, int length) {
     PendingBatch batch = findOrAddBatch(batchNumber);
     releaseCiphertext(batch);
-    batch.ciphertext = decryptor.storeCiphertext(batchNumber, buffer, offset, length);
+    batch.ciphertext = decryptor.ciphertexts.acquireBuffer(batchNumber, buffer, offset, length);
     ciphertextBytes += length;
+    batch.ciphertextIndex = receivedCiphertextCount++;
+    batch.hasTag = false;
+    computeAuthenticator(
+        batch, batch.ciphertext, isTagExpected && length > FeedCodec.MAX_INLINE_LENGTH);
   }
 
   void addKey(KeyDecoder message) {
@@ -36,10 +57,17 @@ final class PendingBatches {
     batch.setKey(message);
   }
 
-  /** Returns the batch if it has its key, and a ciphertext with the key's digest. */
+  /** Returns the batch if it has its key, and a ciphertext with the key's digest or tag. */
   @Nullable PendingBatch findCompleteBatch(long batchNumber) {
     PendingBatch batch = batchesByNumber.get(batchNumber);
-    return batch != null && batch.hasKey && decryptor.isAuthentic(batch) ? batch : null;
+    if (batch == null || !batch.hasKey || batch.ciphertext == null) {
+      return null;
+    }
+    if (batch.ciphertext.getLength() > FeedCodec.MAX_INLINE_LENGTH) {
+      isTagExpected = batch.isTagged;
+    }
+    byte[] actual = computeAuthenticator(batch, batch.ciphertext, batch.isTagged);
+    return MessageDigest.isEqual(batch.digest, actual) ? batch : null;
   }
 
   boolean hasKeys() {
@@ -56,6 +84,23 @@ final class PendingBatches {
         spares.addLast(batch);
       }
     }
+  }
+
+  /** Returns the session tag or the digest of {@code ciphertext}; each is computed only once. */
+  private byte[] computeAuthenticator(PendingBatch batch, SharedBuffer ciphertext, boolean isTag) {
+    if (!isTag) {
+      return ciphertext.computeDigest(decryptor.cipher);
+    }
+    if (!batch.hasTag) {
+      decryptor.tagCipher.computeTag(
+          Objects.requireNonNull(tagKey),
+          batch.ciphertextIndex,
+          ciphertext.getBytes(),
+          ciphertext.getLength(),
+          batch.computedTag);
+      batch.hasTag = true;
+    }
+    return batch.computedTag;
   }
 
   private PendingBatch findOrAddBatch(long batchNumber) {

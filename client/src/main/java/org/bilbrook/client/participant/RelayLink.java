@@ -6,6 +6,7 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.feed.SessionTagCipher;
 import org.bilbrook.protocol.sbe.feed.EndpointsDecoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
@@ -76,7 +77,9 @@ final class RelayLink implements ConnectionHandler {
     silenceClock = new TimeoutClock(nextKeepaliveTimeNs);
     control = context.network().connect(endpoint.toSocketAddress(), security, this);
     codec.sendMessage(
-        control::send, codec.encodeLogon(credentials.firm(), credentials.token(), true));
+        control::send,
+        codec.encodeLogon(
+            credentials.firm(), credentials.token(), true, SessionTagCipher.IS_ENABLED));
   }
 
   Endpoint getEndpoint() {

@@ -186,6 +186,7 @@ final class RelaySession {
     byte[] ticket = new byte[LogonReplyDecoder.ticketLength()];
     reply.getTicket(ticket, 0, ticket.length);
     reply.getSecret(secret, 0, secret.length);
+    pending.setSecret(secret);
     epoch = reply.epoch();
     spreadTargetNs = reply.spreadTargetNs();
     isResultsOnly = reply.isResultsOnly() != 0 || history.streams.isFiltered();

@@ -2,7 +2,7 @@ package org.bilbrook.client.participant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -31,11 +31,15 @@ import org.bilbrook.protocol.sbe.feed.KeyDecoder;
 import org.bilbrook.protocol.sbe.feed.LogonDecoder;
 import org.bilbrook.protocol.sbe.feed.SealedDecoder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The test vectors in docs/reference/feed-protocol.md decode to the values that the page states.
  */
 class FeedVectorTest {
+  private static final byte[] SECRET = HexFormat.of().parseHex("101112131415161718191a1b1c1d1e1f");
+
   private final FeedCodec codec = new FeedCodec();
 
   @Test
@@ -45,19 +49,21 @@ class FeedVectorTest {
     assertEquals(List.of("acme", "t0"), List.of(logon.firm(), logon.token()));
   }
 
-  @Test
-  void decryptsBatchUnlessAltered() throws IOException {
-    var key = new PendingBatch();
-    key.setKey(readMessage("Key", new KeyDecoder()));
+  @ParameterizedTest
+  @ValueSource(strings = {"Key", "TaggedKey"})
+  void decryptsBatchUnlessAltered(String keyName) throws IOException {
+    var decryptor = new BatchDecryptor();
+    var pending = new PendingBatches(decryptor);
+    pending.setSecret(SECRET);
+    pending.addKey(readMessage(keyName, new KeyDecoder()));
     long id = readMessage("Ciphertext", new CiphertextDecoder()).batchNumber();
     int length = codec.getBodyLength();
-    var decryptor = new BatchDecryptor();
-    key.ciphertext =
-        decryptor.storeCiphertext(id, codec.getMessage(), codec.getBodyOffset(), length);
+    pending.addCiphertext(id, codec.getMessage(), codec.getBodyOffset(), length);
+    PendingBatch key = pending.findCompleteBatch(id);
+    assertNotNull(key);
 
     BatchView batch = decryptor.decryptBatch(key);
 
-    assertTrue(decryptor.isAuthentic(key));
     assertEquals(readVector("Batch"), new UnsafeBuffer(batch.getBuffer(), 0, batch.getLength()));
     assertEquals(
         List.of(batch.computeHash(), 5L, 2000L, 30, 4, true),
@@ -75,8 +81,8 @@ class FeedVectorTest {
     new BatchCipher()
         .encryptBatch(
             key.key, new byte[batch.getLength()], batch.getLength(), substitute.byteArray(), 0);
-    key.ciphertext = decryptor.storeCiphertext(id, substitute, 0, length);
-    assertFalse(decryptor.isAuthentic(key));
+    pending.addCiphertext(id, substitute, 0, length);
+    assertNull(pending.findCompleteBatch(id));
   }
 
   @Test
@@ -97,15 +103,15 @@ class FeedVectorTest {
 
   @Test
   void sealsAndUnsealsKey() throws IOException {
-    byte[] secret = HexFormat.of().parseHex("101112131415161718191a1b1c1d1e1f");
+
     readMessage("Key", new KeyDecoder());
     var key = new UnsafeBuffer(codec.getMessage());
     readMessage("Sealed", new SealedDecoder());
     var sealed = new UnsafeBuffer(codec.getMessage());
     var seal = new MessageSeal();
 
-    assertEquals(sealed, seal.sealMessage(secret, key, key.capacity()));
-    assertEquals(key, seal.unsealMessage(secret, sealed, 0, sealed.capacity()));
+    assertEquals(sealed, seal.sealMessage(SECRET, key, key.capacity()));
+    assertEquals(key, seal.unsealMessage(SECRET, sealed, 0, sealed.capacity()));
   }
 
   private <T extends MessageDecoderFlyweight> T readMessage(String name, T decoder)

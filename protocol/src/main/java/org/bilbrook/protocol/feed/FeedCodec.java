@@ -137,12 +137,13 @@ public final class FeedCodec {
 
   /** Encodes a logon without options into the send buffer. */
   public LogonEncoder encodeLogon(String firm, String token) {
-    return encodeLogon(firm, token, false);
+    return encodeLogon(firm, token, false, false);
   }
 
-  public LogonEncoder encodeLogon(String firm, String token, boolean isStandby) {
+  public LogonEncoder encodeLogon(
+      String firm, String token, boolean isStandby, boolean isTagRequested) {
     LogonEncoder logon = startMessage(new LogonEncoder()).maxVersion(LogonEncoder.SCHEMA_VERSION);
-    logon.options().clear().standby(isStandby);
+    logon.options().clear().standby(isStandby).sessionTag(isTagRequested);
     return logon.firm(firm).token(token);
   }
 

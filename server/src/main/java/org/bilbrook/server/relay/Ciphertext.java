@@ -2,9 +2,11 @@ package org.bilbrook.server.relay;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.protocol.feed.BatchEncryptor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encrypted batch, followed by its encrypted results and private results; see {@link
@@ -12,9 +14,32 @@ import org.bilbrook.protocol.feed.BatchEncryptor;
  *
  * @param id distinguishes the proposals of one batch number; 0 if it was read from a log
  * @param arrivalTimeNs market time at which the relay had all of it
+ * @param fullDigest of the full batch in {@code buffer}, as a {@link CiphertextTagger} computed it
  */
 record Ciphertext(
-    long id, DirectBuffer buffer, int offset, int fullLength, int totalLength, long arrivalTimeNs) {
+    long id,
+    DirectBuffer buffer,
+    int offset,
+    int fullLength,
+    int totalLength,
+    long arrivalTimeNs,
+    AtomicReference<byte @Nullable []> fullDigest) {
+  Ciphertext(
+      long id,
+      DirectBuffer buffer,
+      int offset,
+      int fullLength,
+      int totalLength,
+      long arrivalTimeNs) {
+    this(id, buffer, offset, fullLength, totalLength, arrivalTimeNs, new AtomicReference<>());
+  }
+
+  /** Compares identities: a ciphertext that is fetched again has the same id, but other bytes. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isSameAs(@Nullable Ciphertext other) {
+    return this == other;
+  }
+
   int getOffset(boolean isResultsOnly) {
     return isResultsOnly ? offset + fullLength : offset;
   }

@@ -45,6 +45,7 @@ final class ControlConnection implements ConnectionHandler {
   Firm firm;
   @Nullable ParticipantSession session;
   long nextStatusTimeNs;
+  boolean isTagRequested;
 
   private final WorkerContext context;
   private final ControlConnections owner;

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.bilbrook.protocol.feed.SessionTagCipher;
+import org.bilbrook.protocol.sbe.feed.LogonOptionsDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
@@ -63,13 +65,14 @@ final class ControlConnections {
   }
 
   /** A standby takes no capacity, but is of no use on a worker that would refuse its session. */
-  void admitConnection(Connection connection, Firm firm, boolean isStandby) {
+  void admitConnection(Connection connection, Firm firm, LogonOptionsDecoder options) {
     var control = new ControlConnection(context, this, connection, firm);
+    control.isTagRequested = options.sessionTag();
     connection.setHandler(control);
     connections.add(control);
     long standbyCount =
         connections.stream().filter(it -> it.session == null && it.firm.id() == firm.id()).count();
-    if (!isStandby) {
+    if (!options.standby()) {
       startSession(control);
     } else if (standbyCount > context.node.settings().maxConnectionsPerFirm()) {
       FirmAcceptor.rejectConnection(
@@ -86,6 +89,9 @@ final class ControlConnections {
   void startSession(ControlConnection control) {
     if (checkAdmission(control) && spool != null) {
       var session = new ParticipantSession(context, spool, control.connection, control.firm);
+      if (control.isTagRequested && SessionTagCipher.IS_ENABLED) {
+        session.writer.enableTags();
+      }
       control.session = session;
       sessions.add(session);
       session.writer.writeLogonReply(tickets, spool.getEpoch(), getEndpoints(control.firm));

@@ -31,6 +31,7 @@ final class DataSender {
   private static final int MAX_LEAD_COUNT = 32;
 
   private final TreeNode node;
+  private final CiphertextTagger tagger;
   private final Spool spool;
   private final List<ParticipantSession> sessions;
   private final SendCapacity capacity;
@@ -43,8 +44,13 @@ final class DataSender {
   private @Nullable Ciphertext roundCiphertext;
   private long roundBatchNumber;
 
-  DataSender(TreeNode node, Spool spool, List<ParticipantSession> sessions, SendCapacity capacity) {
-    this.node = node;
+  DataSender(
+      WorkerContext context,
+      Spool spool,
+      List<ParticipantSession> sessions,
+      SendCapacity capacity) {
+    node = context.node;
+    tagger = context.tagger;
     this.spool = spool;
     this.sessions = sessions;
     this.capacity = capacity;
@@ -112,6 +118,9 @@ final class DataSender {
     if (writer.sendAhead(roundBatchNumber, ciphertext)) {
       capacity.recordWrite(
           ciphertext.getLength(writer.isResultsOnly()), node.getMonotonicTimeNs() - startNs);
+    }
+    if (round.isEmpty()) {
+      tagger.prepareDigest(ciphertext);
     }
     return 1;
   }

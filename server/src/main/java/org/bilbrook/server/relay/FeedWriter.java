@@ -1,12 +1,15 @@
 package org.bilbrook.server.relay;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import javax.crypto.SecretKey;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.LongArrayQueue;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.ResultList;
 import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.feed.SessionTagCipher;
 import org.bilbrook.protocol.sbe.feed.CiphertextEncoder;
 import org.bilbrook.protocol.sbe.feed.HeartbeatEncoder;
 import org.bilbrook.protocol.sbe.feed.KeyEncoder;
@@ -32,22 +35,30 @@ final class FeedWriter {
   /** A batch that is sent this long after its release time counts as replayed, and not as live. */
   static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /**
+   * A ciphertext that awaits its key.
+   *
+   * @param endPosition {@link #sentBytes} after it
+   * @param tag null if the key carries the digest
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  private record SentCiphertext(
+      long batchNumber, Ciphertext ciphertext, long endPosition, byte @Nullable [] tag) {}
+
   private final WorkerContext context;
   private final Connection control;
   private final SessionView view;
   private final byte[] secret = new byte[BatchCipher.KEY_LENGTH];
 
-  /**
-   * A triple for each ciphertext that awaits its key: the batch number, the identifier, and {@link
-   * #sentBytes} after it.
-   */
-  private final LongArrayQueue sentAhead = new LongArrayQueue();
+  private final ArrayDeque<SentCiphertext> sentAhead = new ArrayDeque<>();
 
   private @Nullable Connection data;
+  private @Nullable SecretKey tagKey;
   private Runnable ticketRevocation = () -> {};
   private boolean isResultsOnly;
   private boolean isDetached;
   private long sentBytes;
+  private long sentCiphertextCount;
   private long probeMonotonicNs;
   private long probeReceiveTimeNs;
   private boolean isSilent;
@@ -62,6 +73,11 @@ final class FeedWriter {
     this.isResultsOnly = isResultsOnly;
     control.setMaxQueuedBytes(MAX_QUEUED_BYTES);
     context.node.random().nextBytes(secret);
+  }
+
+  /** Authenticates long ciphertexts of the full feed by a session tag instead of the digest. */
+  void enableTags() {
+    tagKey = SessionTagCipher.deriveKey(secret);
   }
 
   void writeLogonReply(TicketAcceptor tickets, long epoch, String endpoints) {
@@ -114,14 +130,14 @@ final class FeedWriter {
 
   /** Sends a ciphertext ahead of its key, unless it is short or the socket is full. */
   boolean sendAhead(long batchNumber, Ciphertext ciphertext) {
-    if (view.isFiltered()
-        || ciphertext.getLength(isResultsOnly) <= FeedCodec.MAX_INLINE_LENGTH
-        || !writeCiphertext(batchNumber, ciphertext)) {
+    if (view.isFiltered() || ciphertext.getLength(isResultsOnly) <= FeedCodec.MAX_INLINE_LENGTH) {
       return false;
     }
-    sentAhead.addLong(batchNumber);
-    sentAhead.addLong(ciphertext.id());
-    sentAhead.addLong(sentBytes);
+    SentCiphertext sent = writeCiphertext(batchNumber, ciphertext);
+    if (sent == null) {
+      return false;
+    }
+    sentAhead.addLast(sent);
     flush();
     return true;
   }
@@ -134,17 +150,23 @@ final class FeedWriter {
       return false;
     }
     Ciphertext ciphertext = entry.requireCiphertext();
-    long endPosition = takeEndPosition(entry.batchNumber(), ciphertext.id());
-    boolean wasSentAhead = endPosition > 0;
-    if (data == null
-        || control.isClosed()
-        || !(wasSentAhead || writeCiphertext(entry.batchNumber(), ciphertext))) {
+    SentCiphertext sent = takeSentAhead(entry.batchNumber(), ciphertext);
+    if (sent == null) {
+      sent = writeCiphertext(entry.batchNumber(), ciphertext);
+    }
+    if (sent == null || data == null || control.isClosed()) {
       return false;
     }
     KeyEncoder message = encodeKey(entry.requireKey(), marketTimeNs, compensationNs);
     message.flags().modelOnly(isModelOnly);
+    // Otherwise the digest stays in the key, and the client rejects an altered ciphertext.
+    if (sent.tag() != null && context.tagger.hasLeaderDigest(entry)) {
+      message.putDigest(
+          Arrays.copyOf(sent.tag(), BatchCipher.DIGEST_LENGTH), 0, BatchCipher.DIGEST_LENGTH);
+      message.flags().sessionTag(true);
+    }
     view.appendResults(message);
-    boolean isBehindData = wasSentAhead && sentBytes - endPosition > MAX_LENGTH_BEFORE_KEY;
+    boolean isBehindData = sentBytes - sent.endPosition() > MAX_LENGTH_BEFORE_KEY;
     if (!isBehindData || !control.send(message.buffer(), 0, message.limit())) {
       writeSealed(data, message);
     }
@@ -239,21 +261,30 @@ final class FeedWriter {
     }
   }
 
-  private boolean writeCiphertext(long batchNumber, Ciphertext ciphertext) {
+  /** Returns null if the socket is full. */
+  private @Nullable SentCiphertext writeCiphertext(long batchNumber, Ciphertext ciphertext) {
     if (data == null || !isWritable()) {
-      return false;
+      return null;
     }
     CiphertextEncoder header =
         context.codec.startMessage(context.ciphertextEncoder).batchNumber(batchNumber);
     int length = ciphertext.getLength(isResultsOnly);
-    sentBytes += length;
-    return data.send(
+    if (!data.send(
         header.buffer(),
         0,
         header.limit(),
         ciphertext.buffer(),
         ciphertext.getOffset(isResultsOnly),
-        length);
+        length)) {
+      return null;
+    }
+    sentBytes += length;
+    long ciphertextIndex = sentCiphertextCount++;
+    byte[] tag =
+        tagKey == null || isResultsOnly || length <= FeedCodec.MAX_INLINE_LENGTH
+            ? null
+            : context.tagger.computeTag(tagKey, ciphertextIndex, batchNumber, ciphertext);
+    return new SentCiphertext(batchNumber, ciphertext, sentBytes, tag);
   }
 
   private KeyEncoder encodeKey(TreeKeyDecoder key, long marketTimeNs, int compensationNs) {
@@ -315,16 +346,14 @@ final class FeedWriter {
     connection.send(sealed, 0, sealed.capacity());
   }
 
-  /** Returns {@link #sentBytes} after the ciphertext, or 0 if it was not sent ahead. */
-  private long takeEndPosition(long batchNumber, long ciphertextId) {
-    while (!sentAhead.isEmpty() && sentAhead.peekLong() <= batchNumber) {
-      sentAhead.pollLong();
-      long sentId = sentAhead.pollLong();
-      long endPosition = sentAhead.pollLong();
-      if (ciphertextId != 0 && sentId == ciphertextId) {
-        return endPosition;
+  /** Returns null unless {@code ciphertext} was sent ahead. */
+  private @Nullable SentCiphertext takeSentAhead(long batchNumber, Ciphertext ciphertext) {
+    while (!sentAhead.isEmpty() && sentAhead.getFirst().batchNumber() <= batchNumber) {
+      SentCiphertext sent = sentAhead.removeFirst();
+      if (ciphertext.isSameAs(sent.ciphertext())) {
+        return sent;
       }
     }
-    return 0;
+    return null;
   }
 }

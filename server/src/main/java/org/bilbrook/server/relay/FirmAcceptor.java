@@ -8,6 +8,7 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.LogonDecoder;
+import org.bilbrook.protocol.sbe.feed.LogonOptionsDecoder;
 import org.bilbrook.protocol.sbe.feed.RejectEncoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.admin.Firm;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class FirmAcceptor implements Acceptor, ConnectionHandler {
   /** Must set the connection's handler, or reject it. */
   interface LogonListener {
-    void onLogon(Connection connection, Firm firm, boolean isStandby);
+    void onLogon(Connection connection, Firm firm, LogonOptionsDecoder options);
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FirmAcceptor.class);
@@ -108,13 +109,14 @@ final class FirmAcceptor implements Acceptor, ConnectionHandler {
           connection,
           FeedCodec.readField(logon::firm),
           FeedCodec.readField(logon::token),
-          logon.options().standby());
+          logon.options());
     } catch (FormatException e) {
       rejectConnection(connection, Status.MALFORMED, "expected a Logon message: " + e.getMessage());
     }
   }
 
-  private void logOn(Connection connection, String firmName, String token, boolean isStandby) {
+  private void logOn(
+      Connection connection, String firmName, String token, LogonOptionsDecoder options) {
     FirmRegistry registry = registrySupplier.get();
     Firm firm = registry.authenticateFirm(firmName, token);
     if (!registry.isLoaded()) {
@@ -132,7 +134,7 @@ final class FirmAcceptor implements Acceptor, ConnectionHandler {
     } else {
       logonTimer.remove(connection);
       refundLogon(connection, firm);
-      listener.onLogon(connection, firm, isStandby);
+      listener.onLogon(connection, firm, options);
     }
   }
 

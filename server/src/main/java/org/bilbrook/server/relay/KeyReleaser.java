@@ -53,7 +53,7 @@ final class KeyReleaser {
     settings = context.node.settings();
     marketClock = context.node.marketClock();
     verifiedClock = new VerifiedClock(marketClock);
-    data = new DataSender(context.node, spool, sessions, capacity);
+    data = new DataSender(context, spool, sessions, capacity);
   }
 
   Spool getSpool() {

@@ -6,6 +6,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.feed.SessionTagCipher;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
 import org.bilbrook.server.node.release.ReleaseSettings;
@@ -22,6 +23,7 @@ public final class RelayService {
 
   /** Starts all threads, and registers the relay's status, metrics and readiness. */
   public static void start(NodeContext context) {
+    SessionTagCipher.warmUp();
     ReleaseSettings settings = context.getSettings(ReleaseSettings.DEFAULTS);
     IntFunction<ByteBuffer> allocator =
         settings.spoolBytes() <= MAX_DIRECT_SPOOL_BYTES

@@ -1,5 +1,6 @@
 package org.bilbrook.server.relay;
 
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The recent batches of one epoch, encrypted, with their keys. All threads of a relay share it, and
  * every participant is a position in it. It may have gaps. Readers take no lock; one that is paused
- * until its entry's memory is reused sends another ciphertext, which the client's digest rejects.
+ * until its entry's memory is reused sends another ciphertext, which the client rejects.
  */
 final class Spool {
   /** The most batches that it holds: over a minute at the highest batch rate. */
@@ -58,7 +59,7 @@ final class Spool {
   private final AtomicReference<ReleasePosition> releasePosition =
       new AtomicReference<>(ReleasePosition.UNKNOWN);
 
-  private boolean isDiscarded;
+  private volatile boolean isDiscarded;
   private volatile long leaderBatchNumber = FeedCodec.UNKNOWN_BATCH_NUMBER;
   private volatile long leaderTimeNs;
   private volatile long leaderTerm;
@@ -91,6 +92,13 @@ final class Spool {
   @Nullable TreeKeyDecoder getKey(long batchNumber) {
     SpoolEntry entry = getEntry(batchNumber);
     return entry == null ? null : entry.key();
+  }
+
+  /** If this returns true, the memory of {@code ciphertext} was intact in all preceding reads. */
+  boolean isStored(long batchNumber, Ciphertext ciphertext) {
+    VarHandle.acquireFence();
+    SpoolEntry entry = getEntry(batchNumber);
+    return !isDiscarded && entry != null && ciphertext.isSameAs(entry.ciphertext());
   }
 
   /** Copies a proposed batch, which replaces an earlier proposal that has no key. */

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The background work on a relay's spool: it removes ciphertexts whose digest is wrong, and serves
- * the others to sibling relays. Clients verify every digest themselves, so the live path does not
- * wait for this.
+ * the others to sibling relays. Clients verify the digest, or a worker before it sends a tag, so
+ * the live path does not wait for this.
  */
 final class SpoolKeeper implements Agent, FetchServer.BatchSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpoolKeeper.class);

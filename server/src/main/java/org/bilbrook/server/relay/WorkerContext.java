@@ -25,6 +25,7 @@ final class WorkerContext {
   final TreeNode node;
   final RelayState state;
   final BatchFetcher fetcher;
+  final CiphertextTagger tagger;
   final ResultCache results;
   final DeliveryRecorder recorder = new DeliveryRecorder();
   final FeedCodec codec = new FeedCodec();
@@ -52,6 +53,7 @@ final class WorkerContext {
     this.node = node;
     this.state = state;
     this.fetcher = fetcher;
+    tagger = new CiphertextTagger(state);
     results = new ResultCache(node.random());
   }
 

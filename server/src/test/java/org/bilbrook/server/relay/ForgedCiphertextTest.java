@@ -11,17 +11,21 @@ import java.util.Arrays;
 import java.util.List;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.server.setup.LocalTopology;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A firm that already has a batch's key can give another batch a valid tag. */
 class ForgedCiphertextTest {
   private static final long DOWNLINK_DELAY_NS = 50 * MILLISECOND_NS;
 
-  @Test
-  void deliversCommittedBatchAfterSubstitutionUnderSameKey(@TempDir Path directory)
-      throws IOException {
+  /** A short ciphertext is authenticated by its digest, and a long one by a session tag. */
+  @ParameterizedTest
+  @ValueSource(ints = {32, 4000})
+  void deliversCommittedBatchAfterSubstitutionUnderSameKey(
+      int payloadLength, @TempDir Path directory) throws IOException {
     var tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
+    tree.payloadLength = payloadLength;
     tree.addLiveParticipants(1);
     tree.runBatches(1);
     tree.awaitLive();

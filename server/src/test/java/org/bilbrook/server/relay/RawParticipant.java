@@ -61,13 +61,15 @@ final class RawParticipant {
 
     Link logOn() {
       codec.sendMessage(
-          connection::send, codec.encodeLogon(credentials.firm(), credentials.token()));
+          connection::send,
+          codec.encodeLogon(credentials.firm(), credentials.token(), false, isTagRequested));
       return this;
     }
 
     Link logOnAsStandby() {
       codec.sendMessage(
-          connection::send, codec.encodeLogon(credentials.firm(), credentials.token(), true));
+          connection::send,
+          codec.encodeLogon(credentials.firm(), credentials.token(), true, false));
       return this;
     }
 
@@ -137,6 +139,9 @@ final class RawParticipant {
           if (!key.flags().modelOnly()) {
             keyTimesNs.putIfAbsent(key.batchNumber(), nowNs);
           }
+          if (key.flags().sessionTag()) {
+            taggedBatchNumbers.add(key.batchNumber());
+          }
           recordPlaintext(key);
           sendProbe(key.relayTime().sendTimeNs(), nowNs);
         }
@@ -198,6 +203,9 @@ final class RawParticipant {
   private final SimulatedTree tree;
   private final SimulatedNetwork network;
   final Credentials credentials;
+
+  final List<Long> taggedBatchNumbers = new ArrayList<>();
+  boolean isTagRequested;
 
   RawParticipant(SimulatedTree tree, SimulatedNetwork network) {
     this.tree = tree;
