@@ -1,11 +1,13 @@
 package org.bilbrook.protocol;
 
+import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
@@ -27,7 +29,13 @@ public final class BatchCipher {
   private static final int WARM_UP_LENGTH = 1024;
   private static boolean isWarm;
 
+  /** GCM encrypts its first block with the counter 2; see NIST SP 800-38D, section 7.1. */
+  private static final IvParameterSpec FIRST_COUNTER_BLOCK =
+      new IvParameterSpec(
+          ByteBuffer.allocate(NONCE_LENGTH + Integer.BYTES).putInt(NONCE_LENGTH, 2).array());
+
   private final Cipher cipher;
+  private final Cipher counterCipher;
   private final MessageDigest sha256;
 
   public BatchCipher() {
@@ -39,6 +47,7 @@ public final class BatchCipher {
     this.sha256 = sha256;
     try {
       cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      counterCipher = Cipher.getInstance("AES/CTR/NoPadding");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks AES-GCM", e);
     }
@@ -72,6 +81,7 @@ public final class BatchCipher {
       int length = WARM_UP_LENGTH - i * 7 % WARM_UP_LENGTH;
       cipher.encryptBatch(key, plaintext, length, ciphertext, 0);
       cipher.decryptBatch(key, ciphertext, length + TAG_LENGTH, plaintext);
+      cipher.decryptAuthenticBatch(key, ciphertext, length + TAG_LENGTH, plaintext);
       cipher.computeDigest(ciphertext, length + TAG_LENGTH, digest);
     }
   }
@@ -115,6 +125,20 @@ public final class BatchCipher {
    */
   public boolean decryptBatch(byte[] key, byte[] ciphertext, int length, byte[] output) {
     return decryptMessage(key, ZERO_NONCE, ciphertext, length, output);
+  }
+
+  /**
+   * Like {@link #decryptBatch}, for a ciphertext that its digest or session tag has authenticated.
+   * It skips the GCM tag, which proves nothing further and takes up to two thirds of the time.
+   */
+  public void decryptAuthenticBatch(byte[] key, byte[] ciphertext, int length, byte[] output) {
+    try {
+      // Both directions are the same function, and in this one the JDK makes no copy.
+      counterCipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), FIRST_COUNTER_BLOCK);
+      counterCipher.update(ciphertext, 0, length - TAG_LENGTH, output, 0);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot decrypt a batch of length " + length, e);
+    }
   }
 
   /** Reverses {@link #encryptMessage}, with the result of {@link #decryptBatch}. */

@@ -5,7 +5,6 @@ import java.util.Objects;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
-import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.ResultCursor;
 import org.bilbrook.protocol.StreamSection;
 import org.bilbrook.protocol.feed.FeedCodec;
@@ -56,9 +55,7 @@ public final class BatchDecryptor {
     SharedBuffer ciphertext = Objects.requireNonNull(pending.ciphertext);
     int length = ciphertext.getLength();
     plaintext.checkLimit(length);
-    if (!cipher.decryptBatch(pending.key, ciphertext.getBytes(), length, plaintext.byteArray())) {
-      throw new FormatException("the key of batch " + ciphertext.getId() + " does not decrypt it");
-    }
+    cipher.decryptAuthenticBatch(pending.key, ciphertext.getBytes(), length, plaintext.byteArray());
     return batch.wrap(plaintext, 0, length - BatchCipher.TAG_LENGTH);
   }
 
