@@ -27,6 +27,10 @@ public final class BatchCipher {
   private static final byte[] ZERO_NONCE = new byte[NONCE_LENGTH];
   private static final int WARM_UP_CALL_COUNT = 20_000;
   private static final int WARM_UP_LENGTH = 1024;
+
+  /** A long call takes a branch in the JDK that the warm-up has not, and runs 25 times slower. */
+  private static final int COUNTER_CHUNK_LENGTH = 8 << 10;
+
   private static boolean isWarm;
 
   /** GCM encrypts its first block with the counter 2; see NIST SP 800-38D, section 7.1. */
@@ -132,10 +136,21 @@ public final class BatchCipher {
    * It skips the GCM tag, which proves nothing further and takes up to two thirds of the time.
    */
   public void decryptAuthenticBatch(byte[] key, byte[] ciphertext, int length, byte[] output) {
+    if (length < TAG_LENGTH) {
+      throw new FormatException("ciphertext length " + length + " is below " + TAG_LENGTH);
+    }
     try {
       // Both directions are the same function, and in this one the JDK makes no copy.
       counterCipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), FIRST_COUNTER_BLOCK);
-      counterCipher.update(ciphertext, 0, length - TAG_LENGTH, output, 0);
+      int plaintextLength = length - TAG_LENGTH;
+      for (int offset = 0; offset < plaintextLength; offset += COUNTER_CHUNK_LENGTH) {
+        counterCipher.update(
+            ciphertext,
+            offset,
+            Math.min(COUNTER_CHUNK_LENGTH, plaintextLength - offset),
+            output,
+            offset);
+      }
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot decrypt a batch of length " + length, e);
     }
