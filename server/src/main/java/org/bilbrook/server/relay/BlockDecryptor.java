@@ -51,7 +51,10 @@ final class BlockDecryptor {
   /** Returns whether no part of the block was altered. */
   boolean isAuthentic(SpoolEntry entry) {
     Ciphertext block = entry.requireCiphertext();
-    return hasExpectedDigest(entry, false, block.getLength(false))
+    byte[] fullDigest = block.findFullDigest();
+    return (fullDigest == null
+            ? hasExpectedDigest(entry, false, block.getLength(false))
+            : isExpectedDigest(entry, false, fullDigest))
         && hasExpectedDigest(entry, true, block.getLength(true))
         && decryptPrivateResults(entry) != null;
   }
@@ -60,6 +63,10 @@ final class BlockDecryptor {
     Ciphertext block = entry.requireCiphertext();
     input.putBytes(0, block.buffer(), block.getOffset(isResultsOnly), length);
     cipher.computeDigest(input.byteArray(), length, actualDigest);
+    return isExpectedDigest(entry, isResultsOnly, actualDigest);
+  }
+
+  private boolean isExpectedDigest(SpoolEntry entry, boolean isResultsOnly, byte[] digest) {
     entry
         .requireKey()
         .buffer()
@@ -68,7 +75,7 @@ final class BlockDecryptor {
                 ? TreeKeyDecoder.resultsDigestEncodingOffset()
                 : TreeKeyDecoder.digestEncodingOffset(),
             expectedDigest);
-    return Arrays.equals(expectedDigest, actualDigest);
+    return Arrays.equals(expectedDigest, digest);
   }
 
   private @Nullable DirectBuffer decryptInput(SpoolEntry entry, int keyOffset, int length) {

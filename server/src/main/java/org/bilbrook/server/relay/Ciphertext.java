@@ -34,6 +34,12 @@ record Ciphertext(
     this(id, buffer, offset, fullLength, totalLength, arrivalTimeNs, new AtomicReference<>());
   }
 
+  /** Returns null until a worker has finished the digest. */
+  byte @Nullable [] findFullDigest() {
+    byte[] digest = fullDigest.get();
+    return digest == null || digest.length == 0 ? null : digest;
+  }
+
   /** Compares identities: a ciphertext that is fetched again has the same id, but other bytes. */
   @SuppressWarnings("ReferenceEquality")
   boolean isSameAs(@Nullable Ciphertext other) {

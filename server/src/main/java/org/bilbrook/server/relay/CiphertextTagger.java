@@ -56,8 +56,8 @@ final class CiphertextTagger {
   /** Returns whether the entry's full batch has the digest in its key. It waits for no thread. */
   boolean hasLeaderDigest(SpoolEntry entry) {
     Ciphertext ciphertext = entry.requireCiphertext();
-    byte[] digest = ciphertext.fullDigest().get();
-    if (digest == null || digest.length == CLAIMED.length) {
+    byte[] digest = ciphertext.findFullDigest();
+    if (digest == null) {
       if (!loadCiphertext(entry.batchNumber(), ciphertext)) {
         return false;
       }
