@@ -43,26 +43,13 @@ public final class BatchCipher {
   private final MessageDigest sha256;
 
   public BatchCipher() {
-    this(createSha256());
-  }
 
-  /** Uses the given implementation of SHA-256. */
-  public BatchCipher(MessageDigest sha256) {
-    this.sha256 = sha256;
     try {
       cipher = Cipher.getInstance("AES/GCM/NoPadding");
       counterCipher = Cipher.getInstance("AES/CTR/NoPadding");
+      sha256 = MessageDigest.getInstance("SHA-256");
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JDK lacks AES-GCM", e);
-    }
-  }
-
-  /** Returns the JDK's implementation. */
-  public static MessageDigest createSha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JDK lacks SHA-256", e);
+      throw new IllegalStateException("the JDK lacks AES or SHA-256", e);
     }
   }
 

@@ -11,8 +11,6 @@ final class FeedHistory {
 
   final ResultStreams streams;
 
-  private final BatchDecryptor decryptor;
-
   /** Below 1 only until the first {@link #onLocated}. */
   private long startSequence;
 
@@ -29,7 +27,7 @@ final class FeedHistory {
 
   FeedHistory(String firm, ParticipantSettings settings, BatchDecryptor decryptor) {
     streams = new ResultStreams(firm, settings.topics(), decryptor);
-    this.decryptor = decryptor;
+
     startSequence = settings.startSequence();
     nextSequence = startSequence;
     FeedPosition position = settings.startPosition();
@@ -116,7 +114,7 @@ final class FeedHistory {
   void adoptModel(BatchView batch) {
     if (batch.hasModel()) {
       modelVersion = batch.getBatchNumber();
-      model = decryptor.internModel(batch);
+      model = new PublishedModel(batch);
     }
   }
 

@@ -34,7 +34,7 @@ public final class ParticipantClient implements Agent, AutoCloseable {
    * Creates an embedded client, which connects in its first {@link #doWork}.
    *
    * @param network also supplies the monotonic clock; the client does not close it
-   * @param decryptor shared by the clients of one thread
+   * @param decryptor used only on this client's thread
    */
   public ParticipantClient(
       Credentials credentials,

@@ -1,9 +1,9 @@
 package org.bilbrook.client.participant;
 
+import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.ResultList;
 import org.bilbrook.protocol.sbe.feed.KeyDecoder;
-import org.jspecify.annotations.Nullable;
 
 /** The ciphertext and the key of one batch, which may arrive in either order. Reusable. */
 final class PendingBatch {
@@ -11,12 +11,15 @@ final class PendingBatch {
   final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
   final ResultList results = new ResultList();
 
-  /** The session tag of {@link #ciphertext}, padded like {@link #digest}, if {@link #hasTag}. */
-  final byte[] computedTag = new byte[BatchCipher.DIGEST_LENGTH];
+  final ExpandableArrayBuffer ciphertext = new ExpandableArrayBuffer();
 
-  @Nullable SharedBuffer ciphertext;
+  /** The digest or, if {@link #isTagComputed}, the padded session tag of {@link #ciphertext}. */
+  final byte[] authenticator = new byte[BatchCipher.DIGEST_LENGTH];
+
+  int ciphertextLength;
   long ciphertextIndex;
-  boolean hasTag;
+  boolean hasCiphertext;
+  boolean isTagComputed;
   boolean isTagged;
   boolean hasKey;
   long hash;

@@ -2,10 +2,14 @@ package org.bilbrook.client.participant;
 
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Objects;
 import javax.crypto.SecretKey;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.bilbrook.protocol.BatchCipher;
+import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.SessionTagCipher;
@@ -19,6 +23,8 @@ final class PendingBatches {
   private static final int MAX_SPARE_COUNT = 16;
 
   private final BatchDecryptor decryptor;
+  private final ExpandableArrayBuffer plaintext = new ExpandableArrayBuffer();
+  private final BatchView view = new BatchView();
   private final Long2ObjectHashMap<PendingBatch> batchesByNumber = new Long2ObjectHashMap<>();
   private final ArrayDeque<PendingBatch> spares = new ArrayDeque<>();
   private @Nullable SecretKey tagKey;
@@ -42,13 +48,12 @@ final class PendingBatches {
   /** Hashes on arrival, which keeps that out of the time between key and delivery. */
   void addCiphertext(long batchNumber, DirectBuffer buffer, int offset, int length) {
     PendingBatch batch = findOrAddBatch(batchNumber);
-    releaseCiphertext(batch);
-    batch.ciphertext = decryptor.ciphertexts.acquireBuffer(batchNumber, buffer, offset, length);
-    ciphertextBytes += length;
+    ciphertextBytes += length - batch.ciphertextLength;
+    batch.ciphertext.putBytes(0, buffer, offset, length);
+    batch.ciphertextLength = length;
+    batch.hasCiphertext = true;
     batch.ciphertextIndex = receivedCiphertextCount++;
-    batch.hasTag = false;
-    computeAuthenticator(
-        batch, batch.ciphertext, isTagExpected && length > FeedCodec.MAX_INLINE_LENGTH);
+    computeAuthenticator(batch, isTagExpected && length > FeedCodec.MAX_INLINE_LENGTH);
   }
 
   void addKey(KeyDecoder message) {
@@ -60,14 +65,27 @@ final class PendingBatches {
   /** Returns the batch if it has its key, and a ciphertext with the key's digest or tag. */
   @Nullable PendingBatch findCompleteBatch(long batchNumber) {
     PendingBatch batch = batchesByNumber.get(batchNumber);
-    if (batch == null || !batch.hasKey || batch.ciphertext == null) {
+    if (batch == null || !batch.hasKey || !batch.hasCiphertext) {
       return null;
     }
-    if (batch.ciphertext.getLength() > FeedCodec.MAX_INLINE_LENGTH) {
+    if (batch.ciphertextLength > FeedCodec.MAX_INLINE_LENGTH) {
       isTagExpected = batch.isTagged;
     }
-    byte[] actual = computeAuthenticator(batch, batch.ciphertext, batch.isTagged);
-    return MessageDigest.isEqual(batch.digest, actual) ? batch : null;
+    if (batch.isTagComputed != batch.isTagged) {
+      computeAuthenticator(batch, batch.isTagged);
+    }
+    return MessageDigest.isEqual(batch.digest, batch.authenticator) ? batch : null;
+  }
+
+  /**
+   * Decrypts a result of {@link #findCompleteBatch} into a view that is valid until the next call.
+   */
+  BatchView decryptBatch(PendingBatch batch) {
+    int length = batch.ciphertextLength;
+    plaintext.checkLimit(length);
+    decryptor.cipher.decryptAuthenticBatch(
+        batch.key, batch.ciphertext.byteArray(), length, plaintext.byteArray());
+    return view.wrap(plaintext, 0, length - BatchCipher.TAG_LENGTH);
   }
 
   boolean hasKeys() {
@@ -77,7 +95,9 @@ final class PendingBatches {
   void removeBatch(long batchNumber) {
     PendingBatch batch = batchesByNumber.remove(batchNumber);
     if (batch != null) {
-      releaseCiphertext(batch);
+      ciphertextBytes -= batch.ciphertextLength;
+      batch.ciphertextLength = 0;
+      batch.hasCiphertext = false;
       keyCount -= batch.hasKey ? 1 : 0;
       batch.hasKey = false;
       if (spares.size() < MAX_SPARE_COUNT) {
@@ -86,21 +106,20 @@ final class PendingBatches {
     }
   }
 
-  /** Returns the session tag or the digest of {@code ciphertext}; each is computed only once. */
-  private byte[] computeAuthenticator(PendingBatch batch, SharedBuffer ciphertext, boolean isTag) {
-    if (!isTag) {
-      return ciphertext.computeDigest(decryptor.cipher);
-    }
-    if (!batch.hasTag) {
+  private void computeAuthenticator(PendingBatch batch, boolean isTag) {
+    byte[] ciphertext = batch.ciphertext.byteArray();
+    batch.isTagComputed = isTag;
+    if (isTag) {
+      Arrays.fill(batch.authenticator, (byte) 0);
       decryptor.tagCipher.computeTag(
           Objects.requireNonNull(tagKey),
           batch.ciphertextIndex,
-          ciphertext.getBytes(),
-          ciphertext.getLength(),
-          batch.computedTag);
-      batch.hasTag = true;
+          ciphertext,
+          batch.ciphertextLength,
+          batch.authenticator);
+    } else {
+      decryptor.cipher.computeDigest(ciphertext, batch.ciphertextLength, batch.authenticator);
     }
-    return batch.computedTag;
   }
 
   private PendingBatch findOrAddBatch(long batchNumber) {
@@ -115,13 +134,5 @@ final class PendingBatches {
       batchesByNumber.put(batchNumber, batch);
     }
     return batch;
-  }
-
-  private void releaseCiphertext(PendingBatch batch) {
-    if (batch.ciphertext != null) {
-      ciphertextBytes -= batch.ciphertext.getLength();
-      decryptor.ciphertexts.releaseBuffer(batch.ciphertext);
-      batch.ciphertext = null;
-    }
   }
 }

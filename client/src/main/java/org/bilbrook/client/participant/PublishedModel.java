@@ -7,20 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A model from the feed. It is decoded on first use, since decoding would delay its batch. */
 final class PublishedModel {
-  private final long version;
-  private final long tieSeed;
+
   private final byte[] bytes;
   private @Nullable Model model;
 
   PublishedModel(BatchView batch) {
-    version = batch.getBatchNumber();
-    tieSeed = batch.getTieSeed();
-    bytes = batch.copyModelBytes();
-  }
 
-  /** The random tie seed distinguishes equally numbered batches of different markets. */
-  boolean isCarriedBy(BatchView batch) {
-    return version == batch.getBatchNumber() && tieSeed == batch.getTieSeed();
+    bytes = batch.copyModelBytes();
   }
 
   Model getModel() {

@@ -228,7 +228,7 @@ final class RelaySession {
       throw new FormatException("the ciphertext of batch " + key.batchNumber() + " was altered");
     }
     if (batch != null && key.flags().modelOnly()) {
-      history.adoptModel(decryptor.decryptBatch(batch));
+      history.adoptModel(pending.decryptBatch(batch));
       pending.removeBatch(key.batchNumber());
     }
     deliverBatches();
@@ -287,7 +287,7 @@ final class RelaySession {
   }
 
   private void deliverBatch(PendingBatch key) {
-    BatchView batch = decryptor.decryptBatch(key);
+    BatchView batch = pending.decryptBatch(key);
     FeedException error = history.verifyBatch(batch, key, epoch, isResultsOnly);
     if (error != null) {
       context.observer().onError(error);

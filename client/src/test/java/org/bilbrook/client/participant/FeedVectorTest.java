@@ -62,7 +62,7 @@ class FeedVectorTest {
     PendingBatch key = pending.findCompleteBatch(id);
     assertNotNull(key);
 
-    BatchView batch = decryptor.decryptBatch(key);
+    BatchView batch = pending.decryptBatch(key);
 
     assertEquals(readVector("Batch"), new UnsafeBuffer(batch.getBuffer(), 0, batch.getLength()));
     assertEquals(

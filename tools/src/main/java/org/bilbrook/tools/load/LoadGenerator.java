@@ -26,7 +26,6 @@ import org.bilbrook.checker.GatewayRecorder;
 import org.bilbrook.checker.RunRecorder;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
-import org.bilbrook.client.participant.BatchDecryptor;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.server.node.affinity.CpuAssignment;
 import org.bilbrook.server.node.affinity.DescriptorTable;
@@ -270,13 +269,12 @@ public final class LoadGenerator implements AutoCloseable {
 
   private void startParticipantThread(Clients clients, List<Integer> indexes) {
     ThreadContext context = createContext();
-    var decryptor = new BatchDecryptor(new CachingSha256());
+
     List<SimulatedParticipant> participants = new ArrayList<>();
     for (int index : indexes) {
       Credentials credentials = Objects.requireNonNull(clients.participants().get(index));
       participants.add(
-          new SimulatedParticipant(
-              index, credentials, clients.startSequence(), context, decryptor));
+          new SimulatedParticipant(index, credentials, clients.startSequence(), context));
     }
     String name = "participants-" + participantThreads.size();
     participantThreads.add(

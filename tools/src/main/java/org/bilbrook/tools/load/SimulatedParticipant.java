@@ -15,21 +15,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedParticipant extends SimulatedClient {
   private final Credentials credentials;
-  private final BatchDecryptor decryptor;
+  private final BatchDecryptor decryptor = new BatchDecryptor();
   private final ParticipantApplication application;
 
   private UnaryOperator<Network> networkDecorator = UnaryOperator.identity();
   private @Nullable ParticipantClient client;
 
   SimulatedParticipant(
-      int index,
-      Credentials credentials,
-      long startSequence,
-      ThreadContext context,
-      BatchDecryptor decryptor) {
+      int index, Credentials credentials, long startSequence, ThreadContext context) {
     super(context, ParticipantApplication.createTimeline(index, context));
     this.credentials = credentials;
-    this.decryptor = decryptor;
+
     application = new ParticipantApplication(index, startSequence, context, timeline);
   }
 
