@@ -68,6 +68,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Stripes, and what happens when two parents are slow](stripes.md)
 - [Edges that forward the stripes](edge-forwarding.md)
 - [Authenticating live ciphertext](ciphertext-digest.md)
+- [Session tags](session-tags.md)
 - [The spool, and catching up as the live stream](spool.md)
 - [Readers that fall behind](slow-readers.md)
 - [Which replaying reader goes first](replay-order.md)
@@ -118,7 +119,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Simulating CPU shortage and several lasting faults](overload-simulation.md)
 - [Some simulation seeds report a late mark before the first fault](simulation-first-late-mark.md)
 - [Checking every order without disturbing the run](checker.md)
-- [Separate work for each participant, and a check after the load: both reverted](deferred-check.md)
+- [Separate work for each participant, and a check after the load](deferred-check.md)
 - [The black-box acceptance check](acceptance-check.md)
 - [Checking the commands and runbooks as an operator](operator-checks.md)
 - [The record check of 0.4.0](record-check-0.4.0.md)

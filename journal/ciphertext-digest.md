@@ -7,6 +7,8 @@ that some holder of the key had made the message. A firm on the path to another 
 encrypt another batch once its own key had arrived, and have it delivered. The same held on the links between
 relays. A test planted such a batch, which the client delivered. `FeedVectorTest` now covers it.
 
+[Session tags](session-tags.md) later replaced the digest on some processors, and clients no longer share one.
+
 ## Cost of the primitives
 
 One thread of Temurin 25 on AMD EPYC with SHA and VAES instructions, heap arrays, µs per message, mean of 6,000:

@@ -1,4 +1,4 @@
-# Separate work for each participant, and a check after the load: both reverted
+# Separate work for each participant, and a check after the load
 
 **Problem.** The benchmark distorted its figures in both directions.
 
@@ -11,7 +11,7 @@
 
 Commit 9ae2d67c gave each session its own ciphertexts, digests, plaintext and model. On 32 cores `peak.toml` then had a latency of 7.9 / 26 ms, but `peak-baskets.toml`
 530 / 2,000 ms, against 9 to 24 / 27 to 58 before. It was reverted until a session tag replaces each participant's SHA-256.
-**The participants of a thread still share this work, so the figures understate the cost of an audience.**
+It is in force again since [session tags](session-tags.md).
 
 A participant thread saturated at 770 MB/s ([load threads](load-threads.md)). Adding the digest predicted 540, so the layout plans for 420,
 and adds up to three threads on 32 cores: `peak.toml` has 7 instead of 4. That is arithmetic, not a measurement.
@@ -33,3 +33,4 @@ up to 64 MiB, instead of waiting for the thread that empties them.
 
 With the deferred check and the larger layout (commit 22789061), three alternating runs of `peak.toml` had p99s of 233, 98 and 303 ms, against 38, 49 and 37 for
 0.3.0, on a busy host. Single runs before that commit had 19 to 46 ms. Its two parts were not measured apart, so both were reverted.
+They are now separate commits, so that each can be measured by itself.

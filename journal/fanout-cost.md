@@ -70,8 +70,8 @@ last ciphertext of a round.
 - **Shared buffers.** Embedded clients of one thread compare their copy with one that is already stored,
   byte for byte, and keep a reference if it is equal. Each still reads its own socket, and decrypts and
   authenticates every batch. A participant with its own core has its ciphertext in the cache anyway, so
-  this helps only where many share a thread, as in the benchmark. It makes the figures
-  [too good](deferred-check.md).
+  this helps only where many share a thread, as in the benchmark. It made the figures
+  [too good](deferred-check.md), and was removed.
 - **Sealed keys** took a worker's key from 17 to 12 or 13 µs, and a participant thread's last delivery from
   3.5 to 2.3 ms after the release time. The relay falls back to the TLS connection when much later data is
   ahead. The client chooses the secret, and the JDK throws if two consecutive encryptions share key and
