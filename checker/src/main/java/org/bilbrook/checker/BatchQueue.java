@@ -9,7 +9,7 @@ import org.bilbrook.protocol.Limits;
 final class BatchQueue implements FeedRecorder {
   private static final int HEADER_LENGTH = 2 * Long.BYTES;
 
-  private final EventQueue queue = new EventQueue(2 * Limits.MAX_BATCH_LENGTH, 8, 512);
+  private final EventQueue queue = new EventQueue(2 * Limits.MAX_BATCH_LENGTH, 512);
   private final EventQueue.Consumer consumer = queue.getConsumer();
   private final BatchView head = new BatchView();
 

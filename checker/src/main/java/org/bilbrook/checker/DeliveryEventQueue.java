@@ -6,7 +6,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class DeliveryEventQueue implements DeliveryRecorder {
   private static final int EVENT_LENGTH = 64;
 
-  private final EventQueue queue = new EventQueue(256 * 1024, 8, 1024);
+  private final EventQueue queue = new EventQueue(256 * 1024, 1024);
   private final EventQueue.Producer producer = queue.getProducer();
   private final int threadIndex;
 

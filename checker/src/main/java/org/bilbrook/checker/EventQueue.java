@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A single-producer, single-consumer queue of variable-length events in recycled off-heap chunks.
  *
  * <p>Unlike a ring buffer it touches only as much memory as its backlog needs, so its limit can be
- * large enough that a timed thread never waits for the checker. At that limit the producer blocks.
+ * large. At that limit the producer blocks.
  */
-final class EventQueue {
+public final class EventQueue {
   private static final long BLOCKED_PARK_NS = 100_000;
   private static final int PREFETCH_LENGTH = 4096;
 
@@ -29,7 +29,7 @@ final class EventQueue {
   }
 
   /** The writing side; a separate object so that the two threads share no cache line of state. */
-  final class Producer {
+  public final class Producer {
     private Chunk chunk;
     private UnsafeBuffer buffer;
     private int writeOffset;
@@ -40,7 +40,7 @@ final class EventQueue {
     }
 
     /** Returns the offset in {@link #getBuffer()} of the next {@code length} bytes. */
-    int claim(int length) {
+    public int claim(int length) {
       if (writeOffset + length > chunkLength) {
         startNextChunk();
       }
@@ -49,11 +49,11 @@ final class EventQueue {
       return offset;
     }
 
-    UnsafeBuffer getBuffer() {
+    public UnsafeBuffer getBuffer() {
       return buffer;
     }
 
-    void publish() {
+    public void publish() {
       chunk.publishedLength.setRelease(writeOffset);
     }
 
@@ -78,7 +78,7 @@ final class EventQueue {
   }
 
   /** The reading side. The event format tells it each event's length. */
-  final class Consumer {
+  public final class Consumer {
     private Chunk chunk;
     private int readOffset;
     private int readLimit;
@@ -92,7 +92,7 @@ final class EventQueue {
     }
 
     /** Returns whether an event is at {@link #getOffset()} in {@link #getBuffer()}. */
-    boolean hasEvent() {
+    public boolean hasEvent() {
       while (readOffset == readLimit) {
         // The link is read first: once it is set, the published length is final.
         Chunk next = chunk.next;
@@ -128,20 +128,24 @@ final class EventQueue {
       prefetchSum = sum;
     }
 
-    UnsafeBuffer getBuffer() {
+    public UnsafeBuffer getBuffer() {
       return chunk.buffer;
     }
 
-    int getOffset() {
+    public int getOffset() {
       return readOffset;
     }
 
-    void remove(int length) {
+    public void remove(int length) {
       readOffset += BitUtil.align(length, Long.BYTES);
     }
 
+    public int getUsedChunkCount() {
+      return chunkCount.get() - freeChunks.size();
+    }
+
     boolean isHalfFull() {
-      return chunkCount.get() - freeChunks.size() > maxChunkCount / 2;
+      return getUsedChunkCount() > maxChunkCount / 2;
     }
   }
 
@@ -150,41 +154,28 @@ final class EventQueue {
   private final ManyToOneConcurrentArrayQueue<Chunk> freeChunks;
   private final Producer producer;
   private final Consumer consumer;
-  private final int reserveChunkCount;
   private final AtomicInteger chunkCount = new AtomicInteger();
   private volatile boolean isAbandoned;
 
-  EventQueue(int chunkLength, int reserveChunkCount, int maxChunkCount) {
+  public EventQueue(int chunkLength, int maxChunkCount) {
     this.chunkLength = chunkLength;
     this.maxChunkCount = maxChunkCount;
-    this.reserveChunkCount = reserveChunkCount;
-    // The producer and the thread that fills the reserve may both allocate the last chunk.
-    this.freeChunks = new ManyToOneConcurrentArrayQueue<>(maxChunkCount + 1);
+    this.freeChunks = new ManyToOneConcurrentArrayQueue<>(maxChunkCount);
     Chunk first = allocateChunk();
     this.producer = new Producer(first);
     this.consumer = new Consumer(first);
   }
 
-  Producer getProducer() {
+  public Producer getProducer() {
     return producer;
   }
 
-  Consumer getConsumer() {
+  public Consumer getConsumer() {
     return consumer;
   }
 
-  /**
-   * Allocates ahead of the producer, from one other thread. The first touch of a chunk's pages
-   * takes milliseconds, which on a timed thread would count as the service's latency.
-   */
-  void fillReserve() {
-    while (freeChunks.size() < reserveChunkCount && chunkCount.get() < maxChunkCount) {
-      freeChunks.add(allocateChunk());
-    }
-  }
-
   /** Makes the producer discard events instead of blocking, once the consumer has stopped. */
-  void abandon() {
+  public void abandon() {
     isAbandoned = true;
   }
 

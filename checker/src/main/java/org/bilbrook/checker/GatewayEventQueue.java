@@ -21,7 +21,7 @@ final class GatewayEventQueue implements GatewayRecorder {
   private static final int SUBMITTED_LENGTH = 64;
   private static final int OTHER_LENGTH = 32;
 
-  private final EventQueue queue = new EventQueue(256 * 1024, 12, 2048);
+  private final EventQueue queue = new EventQueue(256 * 1024, 2048);
   private final EventQueue.Producer producer = queue.getProducer();
   private final List<String> refusalReasons = new CopyOnWriteArrayList<>();
 

@@ -19,7 +19,7 @@ import org.bilbrook.protocol.BatchView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks a run while it is recorded, and produces its report and sample.
+ * Checks the events of a run, and produces its report and sample.
  *
  * <p>A recorder only copies values into an off-heap queue. One thread follows the feed and the
  * deliveries, the {@link JoinShard}s join its orders with the gateways' events, and a further
@@ -53,11 +53,6 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
 
   /** Starts the checker's threads; {@code sampleFile} is null if no sample is requested. */
   public PromiseChecker(RunDescription run, @Nullable Path sampleFile) throws IOException {
-    this(run, sampleFile, true);
-  }
-
-  private PromiseChecker(RunDescription run, @Nullable Path sampleFile, boolean isLive)
-      throws IOException {
     sampleOutput =
         sampleFile == null
             ? Writer.nullWriter()
@@ -81,16 +76,11 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
             mergeTarget.getLatency());
     feedThread.start();
     probabilityThread.start();
-    if (isLive) {
-      createThread("checker-memory", this::runReserve).start();
-    }
   }
 
-  /**
-   * Creates a checker for stored events. It allocates nothing ahead, since no producer is timed.
-   */
+  /** Creates a checker that writes no sample. */
   public static PromiseChecker createForReplay(RunDescription run) throws IOException {
-    return new PromiseChecker(run, null, false);
+    return new PromiseChecker(run, null);
   }
 
   @Override
@@ -307,15 +297,6 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
       } else {
         LockSupport.parkNanos(5 * IDLE_PARK_NS);
       }
-    }
-  }
-
-  private void runReserve() {
-    while (!isStopped && !isInputComplete) {
-      getGatewayQueues().forEach(queue -> queue.getQueue().fillReserve());
-      deliveryQueues.forEach(queue -> queue.getQueue().fillReserve());
-      feedQueue.getQueue().fillReserve();
-      LockSupport.parkNanos(5 * IDLE_PARK_NS);
     }
   }
 

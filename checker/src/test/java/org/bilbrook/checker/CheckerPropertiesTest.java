@@ -56,7 +56,7 @@ class CheckerPropertiesTest {
   @Example
   void eventQueueKeepsOrderWhileProducerBlocks() {
     int eventCount = 100_000;
-    var queue = new EventQueue(1024, 1, 4);
+    var queue = new EventQueue(1024, 4);
     CompletableFuture<Void> production =
         CompletableFuture.runAsync(
             () -> {

@@ -69,6 +69,14 @@ final class RecordingReader implements AutoCloseable {
     return hasMark;
   }
 
+  /** Replays the events up to the end of the channel, which must not be inside an event. */
+  void replayUntilEnd() throws IOException {
+    boolean hasMoreEvents = true;
+    while (hasMoreEvents) {
+      hasMoreEvents = replayUntilTimeMark();
+    }
+  }
+
   @Override
   public void close() throws IOException {
     channel.close();

@@ -63,10 +63,7 @@ public final class RecordingReceiver implements AutoCloseable {
 
   private void replayRecording(String name, SocketChannel channel) {
     try (var reader = new RecordingReader(name, channel, recorder)) {
-      boolean hasMoreEvents = true;
-      while (hasMoreEvents) {
-        hasMoreEvents = reader.replayUntilTimeMark();
-      }
+      reader.replayUntilEnd();
     } catch (EOFException e) {
       // The other process has crashed, which its parent reports.
     } catch (IOException e) {

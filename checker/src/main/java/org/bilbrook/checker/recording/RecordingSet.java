@@ -29,7 +29,12 @@ public final class RecordingSet implements RunRecorder, AutoCloseable {
   static final String DELIVERY_SUFFIX = ".deliveries";
   private static final String FEED_SUFFIX = ".feed";
 
-  private final Path target;
+  /** Opens the output of the recording {@code name}, whose suffix gives its kind. */
+  interface ChannelFactory {
+    WritableByteChannel openChannel(String name) throws IOException;
+  }
+
+  private final ChannelFactory channelFactory;
   private final boolean isStreaming;
   private final NanoClock clock;
   private final ExecutorService fileExecutor =
@@ -40,20 +45,24 @@ public final class RecordingSet implements RunRecorder, AutoCloseable {
 
   /** Exactly one process of a run sets {@code recordsFeed}; the others record only digests. */
   public RecordingSet(Path directory, NanoClock clock, boolean recordsFeed) {
-    this(directory, false, clock, recordsFeed);
+    channelFactory = name -> openFile(directory.resolve(name));
+    isStreaming = false;
+    this.clock = clock;
+    feedRecorder = createFeedRecorder(recordsFeed);
   }
 
-  private RecordingSet(Path target, boolean isStreaming, NanoClock clock, boolean recordsFeed) {
-    this.target = target;
-    this.isStreaming = isStreaming;
+  /** Streams to the channels, each write of which consists of whole events. */
+  RecordingSet(ChannelFactory channelFactory, NanoClock clock, boolean recordsFeed) {
+    this.channelFactory = channelFactory;
+    isStreaming = true;
     this.clock = clock;
-    feedRecorder = recordsFeed ? createWriter(FEED_SUFFIX) : (_, _, _, _) -> {};
+    feedRecorder = createFeedRecorder(recordsFeed);
   }
 
   /** Records to the {@link RecordingReceiver} at {@code socketFile} instead of to files. */
   public static RecordingSet createStreaming(
       Path socketFile, NanoClock clock, boolean recordsFeed) {
-    return new RecordingSet(socketFile, true, clock, recordsFeed);
+    return new RecordingSet(name -> openSocket(socketFile, name), clock, recordsFeed);
   }
 
   /** Replays {@code files} into {@code recorder} in the order in which the events occurred. */
@@ -108,25 +117,32 @@ public final class RecordingSet implements RunRecorder, AutoCloseable {
     fileExecutor.shutdownNow();
   }
 
-  private RecordingWriter createWriter(String suffix) {
+  private synchronized RecordingWriter createWriter(String suffix) {
     try {
       writers.add(
           new RecordingWriter(
-              openChannel(writers.size() + suffix), isStreaming, fileExecutor, clock));
+              channelFactory.openChannel(writers.size() + suffix),
+              isStreaming,
+              fileExecutor,
+              clock));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return writers.getLast();
   }
 
-  private WritableByteChannel openChannel(String name) throws IOException {
-    if (isStreaming) {
-      SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(target));
-      new DataOutputStream(Channels.newOutputStream(channel)).writeUTF(name);
-      return channel;
-    }
-    files.add(target.resolve(name));
-    return FileChannel.open(
-        files.getLast(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+  private FeedRecorder createFeedRecorder(boolean recordsFeed) {
+    return recordsFeed ? createWriter(FEED_SUFFIX) : (_, _, _, _) -> {};
+  }
+
+  private WritableByteChannel openFile(Path file) throws IOException {
+    files.add(file);
+    return FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+  }
+
+  private static WritableByteChannel openSocket(Path socketFile, String name) throws IOException {
+    SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(socketFile));
+    new DataOutputStream(Channels.newOutputStream(channel)).writeUTF(name);
+    return channel;
   }
 }

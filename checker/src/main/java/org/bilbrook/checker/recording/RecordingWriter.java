@@ -3,9 +3,9 @@ package org.bilbrook.checker.recording;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.checker.DeliveryEvent;
@@ -21,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  * its code, the client's index and its fields; see {@link FieldHistory}.
  */
 final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRecorder {
-  private static final int BLOCK_COUNT = 8;
+  private static final int INITIAL_BLOCK_COUNT = 8;
+
+  /** Blocks are added up to this capacity in all, so that a stall of the output delays no event. */
+  private static final int MAX_BUFFERED_LENGTH = 64 << 20;
+
   private static final int MAX_EVENT_LENGTH = 128;
-  private static final int BLOCK_CAPACITY = 2 * Limits.MAX_BATCH_LENGTH;
+  static final int BLOCK_CAPACITY = 2 * Limits.MAX_BATCH_LENGTH;
   private static final int STREAMING_BLOCK_CAPACITY = 256 << 10;
   private static final long TIME_MARK_INTERVAL_NS = 500_000;
   private static final long STREAMING_INTERVAL_NS = 10_000_000;
@@ -32,9 +36,10 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
   private final boolean isStreaming;
   private final Executor fileExecutor;
   private final NanoClock clock;
-  private final BlockingQueue<ByteBuffer> freeBlocks = new ArrayBlockingQueue<>(BLOCK_COUNT);
+  private final BlockingQueue<ByteBuffer> freeBlocks = new LinkedBlockingQueue<>();
   private final FieldHistory history = new FieldHistory();
   private ByteBuffer block;
+  private int blockCount = INITIAL_BLOCK_COUNT;
   private long[] previousFields = new long[0];
   private int fieldIndex;
   private long lastMarkNs;
@@ -54,7 +59,7 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
     this.fileExecutor = fileExecutor;
     this.clock = clock;
     block = ByteBuffer.allocate(isStreaming ? STREAMING_BLOCK_CAPACITY : BLOCK_CAPACITY);
-    for (int count = 1; count < BLOCK_COUNT; count++) {
+    for (int count = 1; count < blockCount; count++) {
       freeBlocks.add(ByteBuffer.allocate(block.capacity()));
     }
     putVarLong(FieldHistory.FORMAT_VERSION);
@@ -170,7 +175,7 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
   /** Writes the last block and closes the file, after the recording thread has stopped. */
   void finishRecording() throws IOException, InterruptedException {
     submitBlock();
-    for (int count = 0; count < BLOCK_COUNT; count++) {
+    for (int count = 0; count < blockCount; count++) {
       block = freeBlocks.take();
     }
     channel.close();
@@ -211,6 +216,11 @@ final class RecordingWriter implements GatewayRecorder, DeliveryRecorder, FeedRe
   private void reserveSpace(int length) {
     if (block.remaining() >= length) {
       return;
+    }
+    int capacity = isStreaming ? STREAMING_BLOCK_CAPACITY : BLOCK_CAPACITY;
+    if (freeBlocks.isEmpty() && blockCount < MAX_BUFFERED_LENGTH / capacity) {
+      blockCount++;
+      freeBlocks.add(ByteBuffer.allocate(capacity));
     }
     submitBlock();
     try {

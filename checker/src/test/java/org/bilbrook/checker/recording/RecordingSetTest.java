@@ -1,7 +1,9 @@
 package org.bilbrook.checker.recording;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.EOFException;
@@ -12,7 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.checker.DeliveryEvent;
 import org.bilbrook.checker.DeliveryRecorder;
@@ -45,6 +50,63 @@ class RecordingSetTest {
 
     assertThrows(
         EOFException.class, () -> RecordingSet.replayRecordings(List.of(feedFile), new CallLog()));
+  }
+
+  @Test
+  void defersEveryEventUntilTheEnd() throws Exception {
+    var expected = new CallLog();
+    recordEvents(expected);
+    var actual = new CallLog();
+
+    try (var recording = new DeferredRecording(actual, () -> nowNs += 1_000_000, 1 << 30)) {
+      recordEvents(recording.getRecorder());
+
+      assertEquals(List.of(), actual.calls);
+      assertFalse(recording.finish());
+    }
+    assertEquals(expected.groupByRecording(), actual.groupByRecording());
+  }
+
+  /** The events exceed the capacity of every queue, so the test ends only if they are replayed. */
+  @Test
+  void replaysTheOldestEventsAboveTheMemoryLimit() throws Exception {
+    var batch = new UnsafeBuffer(new byte[200_000]);
+    long batchCount = 2_000;
+    List<Long> digests = new ArrayList<>();
+    var target =
+        new CallLog() {
+          @Override
+          public FeedRecorder getFeedRecorder() {
+            return (_, _, _, digest) -> digests.add(digest);
+          }
+        };
+
+    try (var recording = new DeferredRecording(target, () -> 0, DeferredRecording.CHUNK_LENGTH)) {
+      for (long digest = 0; digest < batchCount; digest++) {
+        recording.getRecorder().getFeedRecorder().onBatch(batch, 0, batch.capacity(), digest);
+      }
+
+      assertTrue(recording.finish());
+    }
+    assertEquals(LongStream.range(0, batchCount).boxed().toList(), digests);
+  }
+
+  @Test
+  void reportsAFailureOfTheDeferredReplay() throws Exception {
+    var failure = new IllegalStateException("planted");
+    var target =
+        new CallLog() {
+          @Override
+          public FeedRecorder getFeedRecorder() {
+            throw failure;
+          }
+        };
+
+    try (var recording = new DeferredRecording(target, () -> 0, DeferredRecording.CHUNK_LENGTH)) {
+      recordEvents(recording.getRecorder());
+
+      assertEquals(failure, assertThrows(IOException.class, recording::finish).getCause());
+    }
   }
 
   private List<Path> recordFiles() throws IOException, InterruptedException {
@@ -92,7 +154,7 @@ class RecordingSetTest {
     }
   }
 
-  private static final class CallLog implements RunRecorder {
+  private static class CallLog implements RunRecorder {
     final List<String> calls = new ArrayList<>();
 
     @Override
@@ -112,6 +174,16 @@ class RecordingSetTest {
         buffer.getBytes(offset, bytes);
         calls.add("onBatch " + Arrays.hashCode(bytes) + " " + digest);
       };
+    }
+
+    Map<String, List<String>> groupByRecording() {
+      return calls.stream()
+          .collect(
+              Collectors.groupingBy(
+                  call ->
+                      call.startsWith("onBatch")
+                          ? "feed"
+                          : call.startsWith("onDelivered") ? "deliveries" : "gateways"));
     }
 
     private <T> T createProxy(Class<T> type) {

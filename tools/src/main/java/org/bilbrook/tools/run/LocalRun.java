@@ -1,7 +1,9 @@
 package org.bilbrook.tools.run;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import org.bilbrook.checker.FaultTimeline;
 import org.bilbrook.checker.PromiseChecker;
 import org.bilbrook.checker.RunDescription;
+import org.bilbrook.checker.recording.DeferredRecording;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
@@ -161,7 +164,8 @@ public final class LocalRun {
           new RunDescriptionBuilder(workload, plan)
               .describeRun(RunDescriptionBuilder.readSettings(cluster.getConfig()), 0, 0);
       var faults = new FaultTimeline(description.faults());
-      try (var checker = new PromiseChecker(description.withFaults(faults), options.sampleFile())) {
+      try (var checker = new PromiseChecker(description.withFaults(faults), options.sampleFile());
+          var recording = new DeferredRecording(checker, clock, computeMaxRecordingBytes())) {
         HostReport hostReport;
         NavigableMap<Long, Long> marketTimeLeadsNs;
         // The probe's logons load the relays, so it ends with the warm-up.
@@ -177,9 +181,9 @@ public final class LocalRun {
                 new EarlyRequestProbe(
                     Objects.requireNonNull(clients.participants().get(0)),
                     clock,
-                    checker.createDeliveryRecorder(),
+                    recording.getRecorder().createDeliveryRecorder(),
                     plan.measurementStartNs())) {
-          load.startRecording(checker);
+          load.startRecording(recording.getRecorder());
           hostReport = session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
           marketTimeLeadsNs = marketTime.finishSampling();
         }
@@ -195,6 +199,12 @@ public final class LocalRun {
                   + " us");
         }
         summaryLines.addAll(misbehavingClients.stopClients());
+        printLine("Checking the recording");
+        if (recording.finish()) {
+          summaryLines.add(
+              "The checker ran during the load, because the recording exceeded %d MiB"
+                  .formatted(computeMaxRecordingBytes() >> 20));
+        }
         RunActivity activity = RunActivity.mergeHosts(List.of(hostReport), description);
         summaryLines.addAll(activity.formatLines());
         Map<String, Object> extraKeys = new TreeMap<>(activity.getReportKeys());
@@ -204,6 +214,12 @@ public final class LocalRun {
         return new RunResult(scenario, checker.finish(), summaryLines, extraKeys);
       }
     }
+  }
+
+  /** A quarter of the host's or container's memory, and at most 16 GiB; see load.options. */
+  private static long computeMaxRecordingBytes() {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return Math.min(16L << 30, system.getTotalMemorySize() / 4);
   }
 
   private static boolean isDrained(LoadStatus status) {
