@@ -46,8 +46,14 @@ public record ThreadLayout(
   private static final int PARTICIPANTS_PER_LARGE_RELAY = 60;
   private static final double FEED_BYTES_PER_SECOND_PER_THREAD = 1.1e9;
 
-  /** A participant thread saturates at about 770 MB/s, and a relay worker carries twice that. */
-  private static final double MAX_PARTICIPANT_THREAD_BYTES_PER_SECOND = 7.2e8;
+  /** Above this load on a pair, the participant threads take cores from the relay workers. */
+  private static final double MAX_PAIR_BYTES_PER_SECOND = 7.2e8;
+
+  /** About 80% of a participant thread, whose clients each compute a digest and decrypt. */
+  private static final double PARTICIPANT_THREAD_BYTES_PER_SECOND = 4.2e8;
+
+  /** Participant threads may take one of this many cores beyond a small host's from the reserve. */
+  private static final int CORES_PER_EXTRA_PARTICIPANT_THREAD = 6;
 
   /** Validates the counts. */
   public ThreadLayout {
@@ -111,7 +117,7 @@ public record ThreadLayout(
     // Participants catch up after a surge, so only the sustained load counts here.
     double sustainedBytesPerSecond =
         participantCount * offered.getScenario().load().getFeedBytesPerSecond();
-    if (sustainedBytesPerSecond / pairCount > MAX_PARTICIPANT_THREAD_BYTES_PER_SECOND) {
+    if (sustainedBytesPerSecond / pairCount > MAX_PAIR_BYTES_PER_SECOND) {
       int audienceCount = relayWorkers + pairCount;
       relayWorkers = Math.max(MIN_NODE_COUNT, Math.round(audienceCount / 3f));
       participantThreads = Math.min(2 * relayWorkers, audienceCount - relayWorkers);
@@ -127,6 +133,14 @@ public record ThreadLayout(
         ingressWorkers++;
       }
     }
+    // The checker runs after the load, unless the run is long, so its cores are normally free.
+    int maxExtraCount =
+        Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / CORES_PER_EXTRA_PARTICIPANT_THREAD;
+    participantThreads =
+        Math.clamp(
+            (long) Math.ceil(sustainedBytesPerSecond / PARTICIPANT_THREAD_BYTES_PER_SECOND),
+            participantThreads,
+            participantThreads + maxExtraCount);
     return new ThreadLayout(gatewayThreads, ingressWorkers, relayWorkers, participantThreads);
   }
 

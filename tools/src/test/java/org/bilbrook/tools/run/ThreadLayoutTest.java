@@ -38,7 +38,7 @@ class ThreadLayoutTest {
   @Test
   void keepsGatewayThreadsBelowSaturationBesideLargeAudience() {
     assertEquals(
-        new ThreadLayout(3, 2, 8, 7), ThreadLayout.computeLayout(readWorkload("fanout"), 32));
+        new ThreadLayout(3, 2, 8, 9), ThreadLayout.computeLayout(readWorkload("fanout"), 32));
   }
 
   @Test
