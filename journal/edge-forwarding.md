@@ -31,6 +31,21 @@ them only forwarded. The tree was fixed in the cluster file, so an edge that los
 |---|---|---|
 | A relay dropped every key and stripe older than its newest | In simulation, one healthy edge had 5 to 14 late deliveries at each repair of a root. A new parent with a shorter path starts a few batches ahead, and the batches between were fetched | Keys and ciphertexts wait up to 20 ms for their predecessors. The first guess was keys alone; reordering them left the late deliveries, and the fetch came from a dropped ciphertext |
 | A heartbeat said "replaying" whenever the relay lacked a released batch | Participants left the live state when two of their edge's paths stalled for 50 ms | A heartbeat uses the keys' limit of 250 ms |
+| A parent was slow if its stripes trailed the keys by 100 batches | An uplink for under three of five stripes was never limited. A parent drops what its child has already rebuilt, so it loses stripes without trailing | A child also names a parent whose stripes were missing in most recent reports |
+| No repair while under a third of the edges reported | With 13 of 16 edges killed, the others never became live | The leader repairs after 3 s more |
+| Forwarding had priority only by having its own thread | 24 readers that caught up on an uplink of 20 MB/s took the children's share, and the leader limited the edge | `CatchUpPacer`; see below |
+| A participant stayed on its backup for at least 10 s | With a flow slower than the feed, it fell further behind after its own edge was back. This probably explains the [11.5 s between hosts](order-path-between-hosts.md) | A replaying participant returns when asked. In simulation it is live within 3 s of the restart. Until then, one flow still limits it |
+
+The uplink's priority took three attempts, in the test with 24 readers, which has about 14 MB/s to spare:
+
+| Readers' turns | Children | Readers get |
+|---|---|---|
+| None while stripes wait | Still lose stripes: each pause in the backlog lets every reader queue 128 KiB | Not measured |
+| At an interval that doubles with a backlog, and shrinks by 5% a turn | Not short of stripes | About 2 MB/s |
+| The same, shrinking with time | Not short of stripes | About 5 MB/s, in the first 3 s |
+
+Live participants are not slowed, since their lateness costs more than a stripe that the parity replaces. Socket priorities were not
+tried; they depend on the host's queueing discipline.
 
 Two limits were set by reasoning, without a measurement of the alternative. An edge waits 250 ms for stripes instead of 120 ms, since hosts stall for up to
 150 ms. A parent counts as slow only if it delivers under 90% of its stripes, since a long path also trails the keys.
@@ -38,3 +53,4 @@ Two limits were set by reasoning, without a measurement of the alternative. An e
 ## Tests
 
 `EdgeForwardingTest` runs the real relays and clients in virtual time, with round trips of 1 to 4 ms and up to 77 edges.
+`ForwardingTreeTest` checks the trees, `SystemSimulationTest` injects random faults, and `ForwardingClusterTest` kills two of six edge processes.

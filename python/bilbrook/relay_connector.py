@@ -217,6 +217,9 @@ class RelayConnector:
                 self._selector.on_timestamp(link.endpoint, send_time_ns, now_ns)
             if is_return_requested:
                 self._selector.on_return_requested(link.endpoint)
+                # The return interval protects a live session. This one's path may be too slow.
+                if (active := self._active) and active.session and active.session.is_replaying:
+                    self._selector.on_impaired(active.endpoint, now_ns)
         elif template_id == _ENDPOINTS:
             self._selector.on_endpoints(message.decode_endpoints(), now_ns)
         elif template_id == _LOGON_REPLY:

@@ -119,7 +119,7 @@ class RelaySession:
         # Only the data connection waits, so that a slow consumer delays no ServerStatus.
         self._queue_capacity = asyncio.Semaphore(_MAX_QUEUED_COUNT)
         self._prober = Prober(None)
-        self._is_replaying = False
+        self.is_replaying = False
         self._is_stopped = False
         self._stalled_heartbeat_count = 0
         # For recent probes: the monotonic time that the relay echoes, and the unslewed time.
@@ -185,7 +185,7 @@ class RelaySession:
                 self.send_subscription(*subscription)
             batch_number = self._next_batch_number
             key = self._keys.get(batch_number)
-            if key and (active._is_replaying or not key.is_replayed):
+            if key and (active.is_replaying or not key.is_replayed):
                 return
             if key and batch_number < subscription[0] and batch_number in self._ciphertexts:
                 del self._keys[batch_number], self._ciphertexts[batch_number]
@@ -315,7 +315,7 @@ class RelaySession:
         self._ciphertexts[batch_number] = Ciphertext(data)
 
     def _record_relay_state(self, message: Message, flags: int) -> None:
-        self._is_replaying = bool(flags & _FLAG_REPLAYED)
+        self.is_replaying = bool(flags & _FLAG_REPLAYED)
         send_time_ns, probe_monotonic_ns, probe_receive_time_ns = message.unpack_fields("qqq")
         if send_time_ns:
             self._prober.record_timestamp(send_time_ns, message.receive_time_ns)

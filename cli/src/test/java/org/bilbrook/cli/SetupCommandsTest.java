@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.server.setup.SettingsTables;
@@ -52,6 +54,43 @@ class SetupCommandsTest {
     for (Record defaults : SettingsTables.DEFAULTS) {
       assertEquals(original.getSettings(defaults), explicit.getSettings(defaults));
     }
+  }
+
+  @Test
+  void initPlansForwardingEdgesByParticipantLocation() {
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "init",
+                "a",
+                "b",
+                "c",
+                "--relays=d,e,f",
+                "--retention=keep",
+                "--rate=2000000",
+                "--participants=60",
+                "--directory",
+                directory));
+    assertError("need 16 relay hosts, but got 6", runCommand(arguments.toArray()));
+
+    arguments.add("--local-participants");
+    runSuccessfully(arguments.toArray());
+
+    ClusterConfig cluster = SettingsTables.loadCluster(directory.resolve("cluster.toml"));
+    assertEquals(6, cluster.getEdgeRelays().size());
+    assertTrue(cluster.getSettings(ReleaseSettings.DEFAULTS).edgeForwarding());
+  }
+
+  @Test
+  void rejectsForwardingEdgeWithOneThread() throws IOException {
+    Path file = initializeCluster().getFile();
+    Files.writeString(
+        file,
+        Files.readString(file).replace("# edge_forwarding = false", "edge_forwarding = true"));
+
+    assertError(
+        "at least 2 threads, but relay-1 has parents = [] and threads = 1",
+        runCommand("log", "create", "--config=" + file, "replica-1"));
   }
 
   @Test

@@ -197,6 +197,10 @@ final class RelayConnector
     }
     if (status.isReturnRequested() != 0) {
       selector.onReturnRequested(link.getEndpoint());
+      if (active != null && candidate == null && reporter.getState() == FeedState.REPLAYING) {
+        // The return interval protects a live session. This one may be on a path that is too slow.
+        selector.onImpaired(active.getEndpoint(), receiveTimeNs);
+      }
     }
     hasLoggedOn = true;
     advanceDeadline(receiveTimeNs);

@@ -32,6 +32,7 @@ final class DataSender {
 
   private final TreeNode node;
   private final CiphertextTagger tagger;
+  private final CatchUpPacer pacer;
   private final Spool spool;
   private final List<ParticipantSession> sessions;
   private final SendCapacity capacity;
@@ -51,6 +52,7 @@ final class DataSender {
       SendCapacity capacity) {
     node = context.node;
     tagger = context.tagger;
+    pacer = new CatchUpPacer(context.state);
     this.spool = spool;
     this.sessions = sessions;
     this.capacity = capacity;
@@ -138,6 +140,15 @@ final class DataSender {
     if (nearlyLive.sendBacklog(releasedBatchNumber, nowNs)) {
       return 1;
     }
+
+    if (pacer.isTurnDue(nowNs) && sendOlderBacklog(releasedBatchNumber, nowNs)) {
+      pacer.recordTurn(nowNs);
+      return 1;
+    }
+    return nearlyLive.getMinWaitNs() < KeyReleaser.POLLING_LEAD_NS ? 1 : 0;
+  }
+
+  private boolean sendOlderBacklog(long releasedBatchNumber, long nowNs) {
     boolean isHistoryTurn = orderRandom.nextInt(TURNS_PER_HISTORY_TURN) == 0;
     for (FeedStream.Priority priority : isHistoryTurn ? PRIORITIES_FAVOURING_HISTORY : PRIORITIES) {
       int startIndex = drawStartIndex(priority, releasedBatchNumber);
@@ -146,11 +157,11 @@ final class DataSender {
         if (stream.hasBacklog(releasedBatchNumber)
             && stream.getPriority() == priority
             && stream.sendBacklog(nowNs)) {
-          return 1;
+          return true;
         }
       }
     }
-    return nearlyLive.getMinWaitNs() < KeyReleaser.POLLING_LEAD_NS ? 1 : 0;
+    return false;
   }
 
   /**

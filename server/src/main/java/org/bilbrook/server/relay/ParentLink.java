@@ -39,8 +39,10 @@ final class ParentLink implements ConnectionHandler {
   /** Allows for two consecutive TCP retransmission timeouts. */
   private static final long STRIPE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The stripes that have arrived since its owner last reset it. */
-  int stripeCount;
+  /** A report interval with a smaller share of the stripes counts toward a shortage. */
+  private static final double MIN_STRIPE_SHARE = 0.95;
+
+  private static final int SHORTAGE_SCORE = 10;
 
   private final TreeNode node;
   private final boolean isToReplica;
@@ -52,6 +54,9 @@ final class ParentLink implements ConnectionHandler {
   private final StripeDecoder stripeDecoder = new StripeDecoder();
   private final List<Connection> stripeConnections = new ArrayList<>();
   private final List<StripeHandler> stripeHandlers = new ArrayList<>();
+  private int stripeCount;
+  private int intervalStripeCount;
+  private int shortageScore;
   private long keepaliveTimeNs;
   private long lastStripeBatchNumber;
   private long leaderContactTimeNs;
@@ -99,6 +104,28 @@ final class ParentLink implements ConnectionHandler {
   /** Returns the batch of the last stripe, or {@link Long#MAX_VALUE} if the link carries none. */
   long getLastStripeBatchNumber() {
     return stripeMask == 0 ? Long.MAX_VALUE : lastStripeBatchNumber;
+  }
+
+  /** Ends a report interval, in which {@code keyCount} keys have arrived through any link. */
+  void finishInterval(int keyCount) {
+    intervalStripeCount = stripeCount;
+    stripeCount = 0;
+    if (keyCount > 0 && stripeMask != 0) {
+      int step = intervalStripeCount < MIN_STRIPE_SHARE * keyCount ? 1 : -2;
+      shortageScore = Math.clamp(shortageScore + step, 0, 2 * SHORTAGE_SCORE);
+    }
+  }
+
+  int getIntervalStripeCount() {
+    return intervalStripeCount;
+  }
+
+  /**
+   * Returns whether stripes were missing in most recent intervals, which a stall does not cause. A
+   * parent with a slow uplink drops stripes, and so need not trail.
+   */
+  boolean hasShortage() {
+    return shortageScore >= SHORTAGE_SCORE;
   }
 
   /** Returns whether the parent has recently forwarded a message of a leader. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A relay's links toward the leader, which follow the topology. */
 final class ParentRelays {
   /**
-   * The parent whose stripes trail the keys.
+   * The parent whose stripes trail the keys, or are lastingly missing.
    *
    * @param name empty if there is none
    * @param stripeCount the stripes that it has sent since the previous report
@@ -79,19 +79,22 @@ final class ParentRelays {
     return links.stream().map(ParentLink::getName).toList();
   }
 
-  /** Call it once for each report. */
-  SlowParent takeSlowParent(long lastKeyBatchNumber) {
+  /** Call it once for each report, with the number of keys since the previous one. */
+  SlowParent takeSlowParent(long lastKeyBatchNumber, int keyCount) {
+    links.forEach(link -> link.finishInterval(keyCount));
     @Nullable ParentLink slowest =
         links.stream()
             .filter(link -> !link.isToReplica())
             .filter(
-                it -> it.getLastStripeBatchNumber() < lastKeyBatchNumber - SLOW_PARENT_BATCH_COUNT)
+                it ->
+                    it.hasShortage()
+                        || it.getLastStripeBatchNumber()
+                            < lastKeyBatchNumber - SLOW_PARENT_BATCH_COUNT)
             .min(Comparator.comparingLong(ParentLink::getLastStripeBatchNumber))
             .orElse(null);
-    SlowParent result =
-        slowest == null ? SlowParent.NONE : new SlowParent(slowest.getName(), slowest.stripeCount);
-    links.forEach(link -> link.stripeCount = 0);
-    return result;
+    return slowest == null
+        ? SlowParent.NONE
+        : new SlowParent(slowest.getName(), slowest.getIntervalStripeCount());
   }
 
   void sendPosition(long firstNeededBatchNumber) {

@@ -1,6 +1,7 @@
 package org.bilbrook.server.relay;
 
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a relay's tree thread publishes to its other threads. */
@@ -31,6 +32,9 @@ final class RelayState {
   volatile boolean isDraining;
 
   volatile RelayProgress progress = RelayProgress.NONE;
+
+  /** Counts the milliseconds in which stripes waited for most child relays. */
+  final AtomicLong forwardingBacklogCount = new AtomicLong();
 
   volatile boolean hasLeader;
 

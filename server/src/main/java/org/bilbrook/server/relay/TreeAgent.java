@@ -126,6 +126,9 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
       parents.maintainLinks(lastKeyBatchNumber, nowNs);
       keys.emitDueKeys(nowNs);
       assembler.completeDueAssemblies(nowNs);
+      if (children != null && children.isMostlyBacklogged()) {
+        state.forwardingBacklogCount.incrementAndGet();
+      }
     }
     if (nowNs - nextReportTimeNs >= 0) {
       nextReportTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
@@ -296,7 +299,9 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
       state.progress = state.progress.advanceTo(spool, leader.getTerm());
     }
     ParentRelays.SlowParent slowParent =
-        parents.takeSlowParent(spool == null ? 0 : spool.getLastKeyBatchNumber());
+        isEdge
+            ? parents.takeSlowParent(lastKeyBatchNumber, unreportedKeyCount)
+            : ParentRelays.SlowParent.NONE;
     RelayReportEncoder report =
         reports.writeReport(
             leader.getEpoch(), observedCommitIndex, arrivalLagNs, slowParent.name());

@@ -2,6 +2,7 @@ package org.bilbrook.server.relay;
 
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,7 +10,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.topology.ForwardingTree;
 import org.bilbrook.server.setup.LocalTopology;
@@ -120,7 +123,104 @@ class EdgeForwardingTest {
     assertEquals(0, countLogReads());
   }
 
+  @Test
+  void feedsTheLastEdgesWhenMostHaveFailed() throws IOException {
+    startTree(1, 16);
+
+    edges.subList(0, 13).forEach(tree::killNode);
+    tree.runBatches(6000);
+
+    assertAllLiveAndOnTime();
+  }
+
+  /** Beside the keys, the uplink carries three of the five stripes that the children need. */
+  @Test
+  void limitsChildrenOfSlowEdgeToItsMeasuredUplink() throws IOException {
+    startTree(1, 16);
+    tree.payloadLength = 1000;
+    tree.simulation.setSocketBufferLength(32 << 10);
+    assertEquals(5, createTree().listChildren("relay-7").size());
+
+    tree.simulation.impairLinks("relay-7", edges, 0, 4_500_000);
+    tree.runBatches(3500);
+
+    assertEquals(2, createTree().listChildren("relay-7").size());
+    assertEquals(1, tree.leader.getTreeChangeCount());
+    assertAllLiveAndOnTime();
+    assertEquals(List.of(), tree.leader.getStatus().bottlenecks());
+  }
+
+  /** The uplink carries the children's stripes and several feeds, but 24 readers compete for it. */
+  @Test
+  void forwardsBeforeServingReadersThatCatchUp() throws IOException {
+    startTree(1, 6, "64MiB");
+    tree.payloadLength = 1000;
+    tree.runBatches(3000);
+    tree.simulation.setSocketBufferLength(32 << 10);
+    List<String> targets = new ArrayList<>(edges);
+    List<RecordingParticipant> readers = new ArrayList<>();
+    for (int count = 0; count < 24; count++) {
+      Credentials firm = tree.addFirm();
+      var pinned =
+          new Credentials(
+              firm.firm(),
+              firm.token(),
+              firm.caCertificate(),
+              List.of(),
+              List.of(),
+              tree.cluster.getRelayEndpoints(1).subList(0, 1));
+      readers.add(
+          tree.addParticipant(pinned, ParticipantSettings.createDefault().withStartSequence(1)));
+      String host = readers.getLast().host;
+      targets.add(host);
+      edges.stream()
+          .filter(it -> !it.equals("relay-2"))
+          .forEach(it -> tree.simulation.partitionHosts(it, host));
+    }
+
+    tree.simulation.impairLinks("relay-2", targets, 0, 20_000_000);
+    tree.runBatches(3000);
+    assertEquals(0, tree.leader.getTreeChangeCount());
+    assertEquals(
+        List.of(),
+        tree.leader.getStatus().bottlenecks().stream()
+            .filter(it -> it.startsWith("stripes"))
+            .toList());
+    // The first 500 batches are small, and 100 more for each reader are 10 MB.
+    double meanBatchNumber =
+        readers.stream()
+            .mapToLong(RecordingParticipant::getLastBatchNumber)
+            .average()
+            .orElseThrow();
+    assertTrue(meanBatchNumber > 600, "meanBatchNumber " + meanBatchNumber);
+  }
+
+  /** With 16 KiB in flight, a flow from any other edge carries less than the feed. */
+  @Test
+  void returnsParticipantThatLagsOnAnotherEdgeAsSoonAsItsOwnRestarts() throws IOException {
+    startTree(1, 6, "64MiB");
+    tree.payloadLength = 1000;
+    tree.simulation.setSocketBufferLength(16 << 10);
+    RecordingParticipant participant = tree.participants.getFirst();
+    edges
+        .subList(1, 6)
+        .forEach(name -> tree.simulation.setDelay(name, participant.host, 6 * MILLISECOND_NS, 0));
+    tree.killNode("relay-1");
+    tree.runBatches(2000);
+    assertEquals(FeedState.REPLAYING, participant.client.getState());
+
+    tree.startRelay("relay-1");
+    tree.runBatches(3000);
+
+    assertEquals("relay-1", participant.client.getRelayName());
+    assertAllLiveAndOnTime();
+  }
+
   private void startTree(long seed, int edgeCount) throws IOException {
+    startTree(seed, edgeCount, "16MiB");
+  }
+
+  private void startTree(long seed, int edgeCount, String spoolSize) throws IOException {
     tree =
         new SimulatedTree(
             seed,
@@ -128,7 +228,8 @@ class EdgeForwardingTest {
             LocalTopology.createDefault()
                 .withRelays(edgeCount, 2)
                 .withSetting("release.edge_forwarding", "true")
-                .withSetting("release.spread_target", "\"20ms\""));
+                .withSetting("release.spread_target", "\"20ms\""),
+            spoolSize);
     edges = new ArrayList<>(tree.cluster.getEdgeRelays().stream().map(NodeConfig::name).toList());
     tree.simulation.setTickNs(200_000);
     for (NodeConfig source : tree.cluster.getNodes()) {

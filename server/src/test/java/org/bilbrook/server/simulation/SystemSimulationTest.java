@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,22 @@ class SystemSimulationTest {
   @Test
   void keepsPromisesWithDefaultSettings() {
     assertSeedsPass(Math.ceilDiv(SEED_COUNT, 10), true);
+  }
+
+  @Test
+  void keepsPromisesWithForwardingEdges(@TempDir Path directory) throws IOException {
+    ClusterTemplate template =
+        ClusterTemplate.create(
+            directory,
+            LocalTopology.createDefault()
+                .withRelays(6, 2)
+                .withSetting("release.edge_forwarding", "true"));
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(SEED_COUNT, 10); seed++) {
+      assertEquals(
+          List.of(),
+          new SystemRun(seed, template, PlantedBug.NONE, false).runSimulation().violations(),
+          "seed " + seed);
+    }
   }
 
   private static void assertSeedsPass(long seedCount, boolean hasDefaultSettings) {

@@ -10,11 +10,12 @@ import org.bilbrook.tools.run.ReplicaSampler.Sample;
 public record ReplicaActivity(
     long evictionCount,
     long drainCount,
+    long treeChangeCount,
     long leadershipCount,
     long recordCount,
     long logBytes,
     long hostSentBytes) {
-  public static final ReplicaActivity NONE = new ReplicaActivity(0, 0, 0, 0, 0, 0);
+  public static final ReplicaActivity NONE = new ReplicaActivity(0, 0, 0, 0, 0, 0, 0);
 
   /** Returns the activity between two samples of one replica, which may have restarted. */
   static ReplicaActivity computeIncrease(Sample previous, Sample current) {
@@ -26,6 +27,7 @@ public record ReplicaActivity(
         countIncrease(previous, current, "sequencer_evictions_total"),
         countIncrease(previous, current, "sequencer_ingress_drains_total")
             + countIncrease(previous, current, "release_relay_drains_total"),
+        countIncrease(previous, current, "release_tree_changes_total"),
         countIncrease(previous, current, "sequencer_leaderships_total"),
         hasLed ? countIncrease(previous, current, "sequencer_committed_sequence") : 0,
         hasLed ? countIncrease(previous, current, "log_commit_index") : 0,
@@ -39,6 +41,7 @@ public record ReplicaActivity(
     return new ReplicaActivity(
         evictionCount + other.evictionCount,
         drainCount + other.drainCount,
+        treeChangeCount + other.treeChangeCount,
         leadershipCount + other.leadershipCount,
         recordCount + other.recordCount,
         logBytes + other.logBytes,

@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The automatic actions and the sizes of a whole run. */
 public record RunActivity(AutomaticActions actions, BytesPerOrder bytes) {
-  /** The first three values are null unless the run hosts a replica. */
+  /** The first four values are null unless the run hosts a replica. */
   public record AutomaticActions(
       @Nullable Long evictions,
       @Nullable Long drains,
+      @Nullable Long treeChanges,
       @Nullable Long leaderChanges,
       long disconnects) {}
 
@@ -42,10 +43,11 @@ public record RunActivity(AutomaticActions actions, BytesPerOrder bytes) {
     boolean hasNetworkTraffic = replicas.hostSentBytes() >= replicas.logBytes();
     return new RunActivity(
         replicas.equals(ReplicaActivity.NONE)
-            ? new AutomaticActions(null, null, null, disconnectCount)
+            ? new AutomaticActions(null, null, null, null, disconnectCount)
             : new AutomaticActions(
                 replicas.evictionCount(),
                 replicas.drainCount(),
+                replicas.treeChangeCount(),
                 replicas.leadershipCount(),
                 disconnectCount),
         new BytesPerOrder(
@@ -64,10 +66,11 @@ public record RunActivity(AutomaticActions actions, BytesPerOrder bytes) {
   /** Returns lines for a terminal. */
   public List<String> formatLines() {
     return List.of(
-        "Automatic actions: %s evictions, %s drains, %s leader changes, %d disconnects of healthy clients"
+        "Automatic actions: %s evictions, %s drains, %s tree changes, %s leader changes, %d disconnects of healthy clients"
             .formatted(
                 formatValue("%d", actions.evictions()),
                 formatValue("%d", actions.drains()),
+                formatValue("%d", actions.treeChanges()),
                 formatValue("%d", actions.leaderChanges()),
                 actions.disconnects()),
         "Bytes for each order: %s in the feed, %s in the log, %s sent by the leader's host"

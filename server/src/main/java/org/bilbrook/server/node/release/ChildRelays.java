@@ -126,6 +126,17 @@ public final class ChildRelays {
     return workCount;
   }
 
+  /** Returns whether stripes wait for most subscribers, which one slow child does not cause. */
+  public boolean isMostlyBacklogged() {
+    int balance = 0;
+    for (int index = 0; hasBacklog && index < children.size(); index++) {
+      for (StripeSubscriber subscriber : children.get(index).subscribers) {
+        balance += subscriber.hasBacklog() ? 1 : -1;
+      }
+    }
+    return balance > 0;
+  }
+
   /** Returns the first batch whose stripes any child still needs. */
   public long getFirstNeededBatchNumber() {
     return children.stream()

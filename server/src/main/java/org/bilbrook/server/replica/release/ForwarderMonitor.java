@@ -32,6 +32,12 @@ final class ForwarderMonitor {
   /** A failed edge forwards again after it has reported for this long. */
   private static final int RETURN_TICK_COUNT = 2 * TICKS_PER_SECOND;
 
+  /**
+   * If under a third of the edges report, the fault is more likely this replica's, so it waits this
+   * long before it builds the trees from them.
+   */
+  private static final int MINORITY_TICK_COUNT = 3 * TICKS_PER_SECOND;
+
   /** An uplink changes within minutes, and only a full one can be measured. */
   private static final int LIMIT_TICK_COUNT = 60 * TICKS_PER_SECOND;
 
@@ -78,6 +84,7 @@ final class ForwarderMonitor {
   private CompletableFuture<Boolean> change = CompletableFuture.completedFuture(true);
   private Topology plannedTopology;
   private ForwardingTree tree;
+  private long minorityTickCount;
 
   ForwarderMonitor(LiveTopology topology) {
     this.topology = topology;
@@ -120,8 +127,9 @@ final class ForwarderMonitor {
       edge.limitedTickCount = isLimited(member) ? edge.limitedTickCount + 1 : 0;
       reportingCount += isReporting ? 1 : 0;
     }
-    // So few edges could not feed the others, and the fault is more likely this replica's.
-    if (canChange && 3 * reportingCount >= members.size()) {
+    boolean isMostlySilent = 3 * reportingCount < members.size();
+    minorityTickCount = isMostlySilent && reportingCount > 0 ? minorityTickCount + 1 : 0;
+    if (canChange && (!isMostlySilent || minorityTickCount >= MINORITY_TICK_COUNT)) {
       submitLimits(selectLimits(current, members));
     }
   }
