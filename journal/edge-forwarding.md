@@ -50,6 +50,16 @@ tried; they depend on the host's queueing discipline.
 Two limits were set by reasoning, without a measurement of the alternative. An edge waits 250 ms for stripes instead of 120 ms, since hosts stall for up to
 150 ms. A parent counts as slow only if it delivers under 90% of its stripes, since a long path also trails the keys.
 
+## Participants on the edge's host
+
+In the first run on 91 hosts, the leader drained five edges with 30 to 50% of steal time. Each had 13 participants on its host, which then took their
+feeds from other edges. That filled the slow host's downlink and the others' uplinks, so more edges lagged and were drained, and five were limited
+in their children. The worst host fell 15 s behind. The edges reported 8 to 21% of their capacity, since that measured only writes to loopback.
+
+A move cannot help a participant whose own host is slow. So an edge now tells a client that it is local, the client stays, and the leader does not drain an edge
+that has only such clients. An edge admits remote participants only up to `uplink_rate_bytes`, less its children's stripes. That is a setting, because
+only a full uplink can be measured. Both apply only with `edge_forwarding`, so that a cluster on one machine still moves its clients.
+
 ## Tests
 
 `EdgeForwardingTest` runs the real relays and clients in virtual time, with round trips of 1 to 4 ms and up to 77 edges.

@@ -21,6 +21,7 @@ _MAX_STANDBY_DELAY_NS = 5_000_000_000
 _IMPAIRED_PERIOD_NS = 30_000_000_000
 # Longer than an election, during which no server advances.
 _STALL_TIMEOUT_NS = 1_000_000_000
+_LOCAL_STALL_TIMEOUT_NS = 3_000_000_000
 _TRANSIT_SAMPLE_COUNT = 6
 
 
@@ -128,7 +129,7 @@ class _Link:
         self.endpoint = host.get_next_worker()
         self.dial_time_ns = self.status_time_ns = now_ns
         self.progress: ServerProgress | None = None
-        self.is_draining = self.is_silent = self.is_return_requested = False
+        self.is_draining = self.is_silent = self.is_return_requested = self.is_local = False
         self.transits_ns: deque[int] = deque(maxlen=_TRANSIT_SAMPLE_COUNT)
         self._last_send_time_ns = self._last_arrival_time_ns = 0
         # The best position of any server at `_target_time_ns`, which this one has yet to reach.
@@ -142,6 +143,8 @@ class _Link:
             return _Health.CONNECTING
         if self.is_silent:
             return _Health.SILENT
+        if self.is_local and self.status_time_ns - self._advance_time_ns <= _LOCAL_STALL_TIMEOUT_NS:
+            return _Health.HEALTHY
         if self._is_behind:
             return _Health.BEHIND
         if self.host.impaired_end_ns > now_ns:
@@ -335,6 +338,11 @@ class EndpointSelector:
         self._drain_ignore_end_ns = now_ns + _IMPAIRED_PERIOD_NS
         for link in self._links.values():
             link.is_draining = False
+
+    def on_locality(self, endpoint: Endpoint, is_local: bool) -> None:
+        """A server on this client's host counts as healthy while it advances."""
+        if link := self._links.get(endpoint):
+            link.is_local = is_local
 
     def on_silence(self, endpoint: Endpoint) -> None:
         """The connection is open, but silent until the next `on_status`."""

@@ -104,6 +104,7 @@
     <field name="progress" id="1" type="ServerProgress"/>
     <field name="isReturnRequested" id="2" type="uint8" description="1 asks a standby that prefers this relay to start a session"/>
     <field name="sendTimeNs" id="3" type="int64" description="Market time; 0 unless the relay knows it to within 2 ms"/>
+    <field name="isLocal" id="4" type="uint8" description="1 if the client is on the host of this forwarding edge, and should stay while it advances"/>
   </sbe:message>
   <sbe:message name="StartSession" id="17" description="On a standby connection. The answer is a LogonReply or a Reject"/>
   <sbe:message name="Standby" id="18" description="Ends the session, if any, and keeps the connection alive">
@@ -176,6 +177,7 @@
     <field name="processorWaitShare" id="21" type="float" description="Recent share of the time in which the relay waited for a CPU"/>
     <field name="batchCount" id="22" type="int32" description="Keys since the previous report"/>
     <field name="slowParentStripeCount" id="23" type="int32" description="Stripes from slowParent since the previous report"/>
+    <field name="localParticipantCount" id="24" type="int32" description="Those on the host of a forwarding edge, which a drain does not move"/>
     <group name="firms" id="14">
       <field name="firmId" id="15" type="int32"/>
       <field name="delayNs" id="16" type="int32"/>

@@ -192,6 +192,7 @@ final class RelayConnector
         new ServerProgress(progress.epoch(), progress.term(), progress.positionNs()),
         progress.isDraining() != 0,
         receiveTimeNs);
+    selector.onLocality(link.getEndpoint(), status.isLocal() != 0);
     if (status.sendTimeNs() != 0) {
       selector.onTimestamp(link.getEndpoint(), status.sendTimeNs(), receiveTimeNs);
     }

@@ -182,6 +182,17 @@ public final class EndpointSelector {
     links.forEach(link -> link.isDraining = false);
   }
 
+  /**
+   * Sets whether the server is on this client's host. Such a server counts as healthy while it
+   * advances, since the host's link could not carry the feeds of all its clients from elsewhere.
+   */
+  public void onLocality(Endpoint endpoint, boolean isLocal) {
+    Link link = findLink(endpoint);
+    if (link != null) {
+      link.isLocal = isLocal;
+    }
+  }
+
   /** The connection is open, but silent until the next {@link #onStatus}. */
   public void onSilence(Endpoint endpoint) {
     Link link = findLink(endpoint);

@@ -20,6 +20,9 @@ final class Link {
   /** Longer than an election, during which no server advances. */
   private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(1);
 
+  /** A local server that does not advance for this long is judged like any other. */
+  private static final long LOCAL_STALL_TIMEOUT_NS = SECONDS.toNanos(3);
+
   private static final int TRANSIT_SAMPLE_COUNT = 6;
 
   final Host host;
@@ -29,6 +32,7 @@ final class Link {
   long statusTimeNs;
   boolean isDraining;
   boolean isSilent;
+  boolean isLocal;
   boolean isReturnRequested;
 
   /** The best position of any server at {@link #targetTimeNs}, which this one has yet to reach. */
@@ -57,6 +61,8 @@ final class Link {
       return Health.CONNECTING;
     } else if (isSilent) {
       return Health.SILENT;
+    } else if (isLocal && statusTimeNs - advanceTimeNs <= LOCAL_STALL_TIMEOUT_NS) {
+      return Health.HEALTHY;
     } else if (isBehind) {
       return Health.BEHIND;
     } else if (host.impairedEndNs - nowNs > 0) {

@@ -13,6 +13,7 @@ import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class ControlConnection implements ConnectionHandler {
   private static final long MAX_CLOCK_BOUND_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   final Connection connection;
+  final boolean isLocal;
   Firm firm;
   @Nullable ParticipantSession session;
   long nextStatusTimeNs;
@@ -62,6 +64,7 @@ final class ControlConnection implements ConnectionHandler {
     this.owner = owner;
     this.connection = connection;
     this.firm = firm;
+    isLocal = context.state.uplink.isLocal(connection.getRemoteAddress());
     connection.setMaxMessageLength(FeedCodec.MAX_SELECTION_LENGTH);
     endpoints = owner.getEndpoints(firm);
     ratePeriodStartNs = context.node.getMonotonicTimeNs();
@@ -96,6 +99,7 @@ final class ControlConnection implements ConnectionHandler {
         clock.isSynchronized() && !clock.isDoubtful() && clock.getBoundNs() <= MAX_CLOCK_BOUND_NS;
     status
         .sendTimeNs(isClockExact ? clock.getTimeNs() : 0)
+        .isLocal((short) (isLocal && !isRelayLeaving() ? 1 : 0))
         .isReturnRequested((short) (isReturnRequested ? 1 : 0))
         .progress()
         .epoch(progress.epoch())
@@ -104,6 +108,11 @@ final class ControlConnection implements ConnectionHandler {
         .isDraining((short) (context.state.isDraining ? 1 : 0));
     codec.sendMessage(connection::send, status);
     connection.flush();
+  }
+
+  private boolean isRelayLeaving() {
+    Member member = context.node.topology().get().findMember(context.node.config().name());
+    return member == null || member.state() == Member.State.LEAVING;
   }
 
   /** Adopts the firm's entry in {@code registry}, or closes if that no longer permits the feed. */

@@ -10,6 +10,7 @@ import org.bilbrook.protocol.sbe.feed.LogonOptionsDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.release.TicketAcceptor;
 import org.bilbrook.server.node.topology.LiveTopology;
@@ -41,6 +42,7 @@ final class ControlConnections {
   private final Int2ObjectHashMap<String> endpointsByFirmId = new Int2ObjectHashMap<>();
   private @Nullable ClusterConfig formattedCluster;
   private @Nullable Spool spool;
+  private int localSessionCount;
   private long nextReturnTimeNs;
   private long nextLossLogTimeNs;
   private long loggedLossCount;
@@ -94,6 +96,7 @@ final class ControlConnections {
       }
       control.session = session;
       sessions.add(session);
+      countSession(control, session, 1);
       session.writer.writeLogonReply(tickets, spool.getEpoch(), getEndpoints(control.firm));
     }
   }
@@ -104,6 +107,7 @@ final class ControlConnections {
     if (session != null) {
       control.session = null;
       sessions.remove(session);
+      countSession(control, session, -1);
       session.stream.close();
       session.writer.detach("the session has ended");
     }
@@ -173,6 +177,29 @@ final class ControlConnections {
     }
   }
 
+  int getLocalSessionCount() {
+    return localSessionCount;
+  }
+
+  /** Returns the sessions that fit both this worker's time and its share of the uplink. */
+  int computeSessionCapacity(long nowNs) {
+    int processorCapacity = capacity.computeParticipantCapacity(nowNs);
+    int uplinkShare = Math.ceilDiv(computeRemoteFeedLimit(), context.node.config().threadCount());
+    return (int) Math.min(processorCapacity, (long) localSessionCount + uplinkShare);
+  }
+
+  private int computeRemoteFeedLimit() {
+    return context.state.uplink.computeRemoteFeedLimit(capacity.getFeedBytesPerSecond());
+  }
+
+  private void countSession(ControlConnection control, ParticipantSession session, int step) {
+    if (control.isLocal) {
+      localSessionCount += step;
+    } else if (!session.writer.isResultsOnly()) {
+      context.state.uplink.remoteFeedCount.addAndGet(step);
+    }
+  }
+
   /** Returns whether a session may start on {@code control}, and otherwise rejects it. */
   private boolean checkAdmission(ControlConnection control) {
     Firm firm = control.firm;
@@ -197,6 +224,15 @@ final class ControlConnections {
           Status.TOO_MANY_CONNECTIONS,
           "this worker has %d participants, and capacity for %d"
               .formatted(sessions.size(), participantCapacity));
+    } else if (!control.isLocal
+        && firm.hasRole(FirmRole.PARTICIPANT)
+        && context.state.uplink.remoteFeedCount.get() >= computeRemoteFeedLimit()) {
+      context.refusedParticipantCount.incrementAndGet();
+      FirmAcceptor.rejectConnection(
+          control.connection,
+          Status.TOO_MANY_CONNECTIONS,
+          "this relay's uplink_rate_bytes carries only %d feeds to other hosts"
+              .formatted(computeRemoteFeedLimit()));
     } else {
       return true;
     }

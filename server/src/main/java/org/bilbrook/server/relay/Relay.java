@@ -32,8 +32,8 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
       IntFunction<ByteBuffer> spoolAllocator,
       ThreadStarter starter) {
     List<RelayWorker> workers = new ArrayList<>();
-    var state = new RelayState();
     TreeNode treeNode = nodeFactory.get();
+    var state = new RelayState(new UplinkBudget(treeNode));
     NodeConfig config = treeNode.config();
     if (treeNode.cluster().getEdgeRelays().contains(config)) {
       TreeNode fetchNode = nodeFactory.get();

@@ -39,4 +39,10 @@ final class RelayState {
   volatile boolean hasLeader;
 
   volatile String leaderName = "";
+
+  final UplinkBudget uplink;
+
+  RelayState(UplinkBudget uplink) {
+    this.uplink = uplink;
+  }
 }

@@ -144,7 +144,8 @@ public final class RelayWorker implements Agent {
           new WorkerStatus(
               releaser.getSpool().getReleasedBatchNumber(),
               participants.size(),
-              capacity.computeParticipantCapacity(nowNs),
+              connections.getLocalSessionCount(),
+              connections.computeSessionCapacity(nowNs),
               participants,
               releaser.takeLagNs(),
               measureTiming());

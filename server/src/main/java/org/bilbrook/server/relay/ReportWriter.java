@@ -55,6 +55,8 @@ final class ReportWriter {
             .arrivalLagNs(arrivalLagNs)
             .sendLagNs(computeSendLagNs(statuses))
             .participantCount(statuses.stream().mapToInt(WorkerStatus::participantCount).sum())
+            .localParticipantCount(
+                statuses.stream().mapToInt(WorkerStatus::localParticipantCount).sum())
             .participantCapacity(
                 statuses.stream().mapToInt(WorkerStatus::participantCapacity).sum());
     TreeTiming timing =

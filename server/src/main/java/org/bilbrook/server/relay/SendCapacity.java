@@ -41,6 +41,10 @@ final class SendCapacity {
     periodBytes += length;
   }
 
+  double getFeedBytesPerSecond() {
+    return feedBytesPerNs * 1e9;
+  }
+
   long getKeyCostNs() {
     return keyCost.getMeanNs();
   }

@@ -283,6 +283,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   private void runPeriodicTasks(long nowNs) {
     if (children != null) {
       children.runTimers(nowNs);
+      state.uplink.setChildCount(children.getChildCount());
     }
     long silenceNs = leader.getSilenceNs(nowNs);
     state.hasLeader = silenceNs < LeaderTracker.LEADER_TIMEOUT_NS;

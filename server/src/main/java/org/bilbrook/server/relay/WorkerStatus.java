@@ -9,6 +9,7 @@ import org.bilbrook.server.node.release.TreeTiming;
  *
  * @param releasedBatchNumber the relay's release position
  * @param participantCount feeds that are logged on
+ * @param localParticipantCount those of them on the host of a forwarding edge
  * @param participantCapacity feeds that the worker can serve at the present rate
  * @param participants the state of each feed
  * @param sendLagNs mean time by which recent batches overran their send window
@@ -17,10 +18,11 @@ import org.bilbrook.server.node.release.TreeTiming;
 public record WorkerStatus(
     long releasedBatchNumber,
     int participantCount,
+    int localParticipantCount,
     int participantCapacity,
     List<ParticipantStatus> participants,
     long sendLagNs,
     TreeTiming timing) {
   static final WorkerStatus INITIAL =
-      new WorkerStatus(FeedCodec.UNKNOWN_BATCH_NUMBER, 0, 0, List.of(), 0, TreeTiming.EMPTY);
+      new WorkerStatus(FeedCodec.UNKNOWN_BATCH_NUMBER, 0, 0, 0, List.of(), 0, TreeTiming.EMPTY);
 }

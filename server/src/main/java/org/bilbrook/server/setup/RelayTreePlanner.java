@@ -3,6 +3,7 @@ package org.bilbrook.server.setup;
 import java.util.Map;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.server.node.config.NodePorts;
+import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.topology.ForwardingTree;
 
 /**
@@ -31,7 +32,7 @@ public final class RelayTreePlanner {
   public static final String FORWARDING_KEY = "release.edge_forwarding";
 
   private static final double FLOW_BYTES_PER_SECOND = 25e6;
-  private static final double UPLINK_BYTES_PER_SECOND = 500e6;
+  private static final double UPLINK_BYTES_PER_SECOND = ReleaseSettings.DEFAULTS.uplinkRateBytes();
   private static final double LOOPBACK_BYTES_PER_SECOND = 1200e6;
   private static final double WORKER_BYTES_PER_SECOND = 600e6;
 

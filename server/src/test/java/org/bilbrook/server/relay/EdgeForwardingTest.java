@@ -1,6 +1,7 @@
 package org.bilbrook.server.relay;
 
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -26,6 +27,7 @@ class EdgeForwardingTest {
   @TempDir private Path directory;
   private SimulatedTree tree;
   private List<String> edges;
+  private String uplinkRate = "480MiB";
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4, 5, 6, 16, 77})
@@ -68,7 +70,7 @@ class EdgeForwardingTest {
 
     // An isolated host closes no connection.
     failed.subList(0, 8).forEach(seed % 2 == 0 ? tree::killNode : tree.simulation::isolateHost);
-    tree.runBatches(3000);
+    runBatchesFor(3 * SECOND_NS);
 
     assertAllLiveAndOnTime();
   }
@@ -80,7 +82,7 @@ class EdgeForwardingTest {
       edges.subList(index, index + 2).forEach(tree::killNode);
     }
 
-    tree.runBatches(3000);
+    runBatchesFor(3 * SECOND_NS);
 
     assertAllLiveAndOnTime();
   }
@@ -160,17 +162,10 @@ class EdgeForwardingTest {
     List<String> targets = new ArrayList<>(edges);
     List<RecordingParticipant> readers = new ArrayList<>();
     for (int count = 0; count < 24; count++) {
-      Credentials firm = tree.addFirm();
-      var pinned =
-          new Credentials(
-              firm.firm(),
-              firm.token(),
-              firm.caCertificate(),
-              List.of(),
-              List.of(),
-              tree.cluster.getRelayEndpoints(1).subList(0, 1));
+
       readers.add(
-          tree.addParticipant(pinned, ParticipantSettings.createDefault().withStartSequence(1)));
+          tree.addParticipant(
+              addFirmOf(1), ParticipantSettings.createDefault().withStartSequence(1)));
       String host = readers.getLast().host;
       targets.add(host);
       edges.stream()
@@ -210,10 +205,81 @@ class EdgeForwardingTest {
     assertEquals(FeedState.REPLAYING, participant.client.getState());
 
     tree.startRelay("relay-1");
-    tree.runBatches(3000);
+    runBatchesFor(3 * SECOND_NS);
 
     assertEquals("relay-1", participant.client.getRelayName());
     assertAllLiveAndOnTime();
+  }
+
+  /** Its keys and stripes take 700 ms, so a remote participant would leave it as behind. */
+  @Test
+  void keepsLocalParticipantOnSlowEdgeUntilThatFails() throws IOException {
+    startTree(1, 6);
+    tree.participants.getFirst().client.close();
+    RecordingParticipant local =
+        tree.addParticipant(
+            tree.cluster.getNode("relay-1").host(),
+            addFirmOf(0),
+            ParticipantSettings.createDefault());
+    tree.runBatches(1000);
+
+    for (NodeConfig source : tree.cluster.getNodes()) {
+      tree.simulation.setDelay(source.name(), "relay-1", 700 * MILLISECOND_NS, 0);
+    }
+    for (int count = 0; count < 60; count++) {
+      tree.runBatches(100);
+      assertEquals("relay-1", local.client.getRelayName());
+      assertEquals(List.of(), tree.leader.getStatus().excludedRelays());
+    }
+    tree.killNode("relay-1");
+    tree.runBatches(2000);
+
+    assertEquals(FeedState.LIVE, local.client.getState());
+    tree.assertPromisesHold();
+  }
+
+  /** Of 15.7 MB/s, five children take 4.8, and each feed 3.9. */
+  @Test
+  void refusesRemoteParticipantsBeyondUplinkButNotLocalOnes() throws IOException {
+    uplinkRate = "15MiB";
+    startTree(1, 6);
+    tree.payloadLength = 1000;
+    tree.runBatches(2100);
+
+    List<RecordingParticipant> remote = new ArrayList<>();
+    for (int count = 0; count < 3; count++) {
+      remote.add(tree.addParticipant(addFirmOf(1), ParticipantSettings.createDefault()));
+    }
+    RecordingParticipant local =
+        tree.addParticipant(
+            tree.cluster.getNode("relay-2").host(),
+            addFirmOf(1),
+            ParticipantSettings.createDefault());
+    tree.runBatches(1000);
+
+    // The edge already had one remote participant.
+    assertEquals(
+        1,
+        remote.stream()
+            .filter(
+                it ->
+                    it.client.getState() == FeedState.LIVE
+                        && it.client.getRelayName().equals("relay-2"))
+            .count());
+    assertEquals("relay-2", local.client.getRelayName());
+    assertEquals(FeedState.LIVE, local.client.getState());
+  }
+
+  /** Returns credentials that list only the first worker of one edge. */
+  private Credentials addFirmOf(int edgeIndex) {
+    Credentials firm = tree.addFirm();
+    return new Credentials(
+        firm.firm(),
+        firm.token(),
+        firm.caCertificate(),
+        List.of(),
+        List.of(),
+        tree.cluster.getRelayEndpoints(edgeIndex).subList(0, 1));
   }
 
   private void startTree(long seed, int edgeCount) throws IOException {
@@ -228,6 +294,7 @@ class EdgeForwardingTest {
             LocalTopology.createDefault()
                 .withRelays(edgeCount, 2)
                 .withSetting("release.edge_forwarding", "true")
+                .withSetting("release.uplink_rate_bytes", uplinkRate)
                 .withSetting("release.spread_target", "\"20ms\""),
             spoolSize);
     edges = new ArrayList<>(tree.cluster.getEdgeRelays().stream().map(NodeConfig::name).toList());
@@ -240,6 +307,13 @@ class EdgeForwardingTest {
     }
     tree.addLiveParticipants(edgeCount);
     tree.runBatches(500);
+  }
+
+  private void runBatchesFor(long durationNs) {
+    long endNs = tree.simulation.getTimeNs() + durationNs;
+    while (tree.simulation.getTimeNs() + 2 * MILLISECOND_NS <= endNs) {
+      tree.runBatches(1);
+    }
   }
 
   private void assertAllLiveAndOnTime() {

@@ -215,12 +215,14 @@ final class SimulatedTree {
   }
 
   RecordingParticipant addParticipant(Credentials credentials, ParticipantSettings options) {
+    return addParticipant("participant-" + participants.size(), credentials, options);
+  }
+
+  RecordingParticipant addParticipant(
+      String host, Credentials credentials, ParticipantSettings options) {
     long clockOffsetNs = simulation.getRandom().nextLong(-1000 * SECOND_NS, 1000 * SECOND_NS);
     SimulatedNetwork network =
-        simulation.createNetwork(
-            "participant-" + participants.size(),
-            null,
-            () -> simulation.getTimeNs() + clockOffsetNs);
+        simulation.createNetwork(host, null, () -> simulation.getTimeNs() + clockOffsetNs);
     participants.add(new RecordingParticipant(this, network, credentials, options));
     return participants.getLast();
   }

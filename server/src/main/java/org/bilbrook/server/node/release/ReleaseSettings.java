@@ -24,6 +24,7 @@ import static org.bilbrook.protocol.SettingRanges.checkRange;
  *     sends each only once. Off by default, because the further hops cost a small market latency;
  *     {@code init} turns it on if the leader cannot feed every edge. See
  *     journal/edge-forwarding.md.
+ * @param uplinkRateBytes most bytes per second that a forwarding edge plans to send to other hosts
  */
 public record ReleaseSettings(
     long spreadTargetNs,
@@ -36,7 +37,8 @@ public record ReleaseSettings(
     long replayRateBytes,
     long historyRateBytes,
     long deliveryRecordBytes,
-    boolean edgeForwarding) {
+    boolean edgeForwarding,
+    long uplinkRateBytes) {
   public static final ReleaseSettings DEFAULTS =
       new ReleaseSettings(
           2_000_000,
@@ -49,7 +51,8 @@ public record ReleaseSettings(
           1L << 30,
           256L << 20,
           4L << 30,
-          false);
+          false,
+          480L << 20);
 
   private static final long ONE_SECOND_NS = 1_000_000_000;
 
@@ -65,6 +68,7 @@ public record ReleaseSettings(
     checkRange("spool_bytes", spoolBytes, 16 << 20, 1L << 40, "bytes");
     checkRange("replay_rate_bytes", replayRateBytes, 1 << 20, 1L << 40, "bytes");
     checkRange("history_rate_bytes", historyRateBytes, 1 << 20, 1L << 40, "bytes");
+    checkRange("uplink_rate_bytes", uplinkRateBytes, 1 << 20, 1L << 40, "bytes");
     if (deliveryRecordBytes != 0) {
       checkRange("delivery_record_bytes", deliveryRecordBytes, 1 << 20, 1L << 50, "bytes");
     }

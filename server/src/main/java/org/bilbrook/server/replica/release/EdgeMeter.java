@@ -45,6 +45,10 @@ final class EdgeMeter {
     long reportTimeNs;
     long receiveTimeNs;
     int participantCount;
+
+    /** A drain would move none of its participants. */
+    boolean hasOnlyLocalParticipants;
+
     long arrivalLagNs;
     long lagNs;
 
@@ -88,6 +92,8 @@ final class EdgeMeter {
     edge.lagNs = Math.max(report.arrivalLagNs(), report.sendLagNs());
     edge.node.setDelayNs(edge.lagNs);
     edge.participantCount = report.participantCount();
+    edge.hasOnlyLocalParticipants =
+        edge.participantCount > 0 && report.localParticipantCount() == edge.participantCount;
     edge.node.setClientCount(edge.participantCount);
     // The batch interval absorbs a worker's running time, so only its wait for a CPU counts.
     edge.load =
@@ -179,7 +185,7 @@ final class EdgeMeter {
     Condition condition = Condition.HEALTHY;
     if (!edge.isReporting) {
       condition = Condition.UNAVAILABLE;
-    } else if (edge.node.isSlow()) {
+    } else if (edge.node.isSlow() && !edge.hasOnlyLocalParticipants) {
       condition = edge.isArrivalLate() ? Condition.IMPAIRED : Condition.SLOW;
     }
     return new NodeReport(
