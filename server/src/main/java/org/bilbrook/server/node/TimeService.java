@@ -123,7 +123,8 @@ public final class TimeService {
                   new TimeMesh.Member(
                       it.name(),
                       it.getAddress(it.ports().getTimePort(it.role())),
-                      Security.forClient(context.getTlsMaterial(), it.name())))
+                      Security.forClient(context.getTlsMaterial(), it.name()),
+                      it.role() == NodeRole.RELAY))
           .toList();
     }
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Exchanges probes with one peer. Both ends send periodically and echo the other's last probe. */
 final class PeerLink implements ConnectionHandler {
   static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(5);
-  static final long SHARED_KERNEL_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(20);
+  static final long MAX_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(20);
   private static final long STALE_NS = MILLISECONDS.toNanos(500);
   private static final int MIN_PROBE_LENGTH =
       MessageSchema.HEADER_LENGTH + TimeProbeEncoder.BLOCK_LENGTH + HealthReportEncoder.HEADER_SIZE;
@@ -50,6 +50,7 @@ final class PeerLink implements ConnectionHandler {
   private final PeerTable peerTable;
 
   private @Nullable Connection connection;
+  private long probeIntervalNs = PROBE_INTERVAL_NS;
   private long sendTimeNs;
 
   // The last probe received on the current connection; valid if peerTime is not null.
@@ -94,8 +95,13 @@ final class PeerLink implements ConnectionHandler {
 
   long getProbeIntervalNs() {
     return connection == null || (hasEcho && isKernelShared)
-        ? SHARED_KERNEL_PROBE_INTERVAL_NS
-        : PROBE_INTERVAL_NS;
+        ? MAX_PROBE_INTERVAL_NS
+        : probeIntervalNs;
+  }
+
+  /** Sets the interval that applies while the peer is on another kernel. */
+  void setProbeIntervalNs(long newProbeIntervalNs) {
+    probeIntervalNs = newProbeIntervalNs;
   }
 
   /** Returns the peer's clocks at {@code nowNs}, or null without enough recent probes. */
@@ -164,7 +170,7 @@ final class PeerLink implements ConnectionHandler {
     connection = newConnection;
     connection.setMaxMessageLength(MAX_MESSAGE_LENGTH);
     connection.setMaxQueuedBytes(MAX_QUEUED_BYTES);
-    sendTimeNs = host.monotonicClock().nanoTime() - PROBE_INTERVAL_NS;
+    sendTimeNs = host.monotonicClock().nanoTime() - probeIntervalNs;
     jumpDetector.reset();
     peerTime = null;
     hasEcho = false;

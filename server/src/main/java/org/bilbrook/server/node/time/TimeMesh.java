@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
@@ -21,8 +22,12 @@ public final class TimeMesh {
   private static final int MAX_RING_DISTANCE = 3;
   private static final long IDLE_TIMEOUT_NS = 2_000_000_000;
 
+  /** A replica sends one probe to some relay in each such period, if it has many relays. */
+  private static final long RELAY_PROBE_SPACING_NS = 500_000;
+
   /** A node and its time port. */
-  public record Member(String name, InetSocketAddress address, Security security) {}
+  public record Member(
+      String name, InetSocketAddress address, Security security, boolean isRelay) {}
 
   /** {@code connector} is null if the peer connects. */
   private record Peer(PeerLink link, @Nullable ReconnectingLink connector) {}
@@ -69,6 +74,11 @@ public final class TimeMesh {
     ownIndex = newOwnIndex;
     Map<String, Peer> previousPeers = new LinkedHashMap<>(peersByName);
     peersByName = new LinkedHashMap<>();
+    long relayIntervalNs =
+        Math.clamp(
+            members.stream().filter(Member::isRelay).count() * RELAY_PROBE_SPACING_NS,
+            PeerLink.PROBE_INTERVAL_NS,
+            PeerLink.MAX_PROBE_INTERVAL_NS);
     for (int index = 0; index < members.size(); index++) {
       int distance = Math.abs(index - ownIndex);
       boolean isPeer =
@@ -84,6 +94,10 @@ public final class TimeMesh {
       } else {
         peer = createPeer(index, members.get(index));
       }
+      boolean isReplicaToRelay =
+          Math.min(index, ownIndex) < replicaCount
+              && members.get(Math.max(index, ownIndex)).isRelay;
+      peer.link.setProbeIntervalNs(isReplicaToRelay ? relayIntervalNs : PeerLink.PROBE_INTERVAL_NS);
       peersByName.put(name, peer);
     }
     previousPeers.values().forEach(this::closePeer);
@@ -151,8 +165,12 @@ public final class TimeMesh {
     return workCount;
   }
 
+  LongStream streamProbeIntervalsNs() {
+    return links.stream().mapToLong(PeerLink::getProbeIntervalNs);
+  }
+
   long getMinProbeIntervalNs() {
-    long intervalNs = PeerLink.SHARED_KERNEL_PROBE_INTERVAL_NS;
+    long intervalNs = PeerLink.MAX_PROBE_INTERVAL_NS;
     for (int index = 0; index < links.size(); index++) {
       intervalNs = Math.min(intervalNs, links.get(index).getProbeIntervalNs());
     }

@@ -1,5 +1,7 @@
 package org.bilbrook.server.node.time;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
@@ -30,17 +33,11 @@ class TimeSynchronizerTest {
 
   private static final int REPLICA_COUNT = 3;
   private static final int NODE_COUNT = 7;
-  private static final List<TimeMesh.Member> MEMBERS =
-      IntStream.range(0, NODE_COUNT)
-          .mapToObj(index -> "node" + index)
-          .map(
-              name ->
-                  new TimeMesh.Member(
-                      name, InetSocketAddress.createUnresolved(name, 7), Security.PLAIN))
-          .toList();
+  private static final int FIRST_RELAY_INDEX = 5;
 
   private final Simulation simulation = new Simulation(1);
   private final List<Node> nodes = new ArrayList<>();
+  private final List<TimeMesh.Member> members = new ArrayList<>();
 
   private final class Node {
     final int index;
@@ -52,6 +49,7 @@ class TimeSynchronizerTest {
     long previousTimeNs;
     SimulatedNetwork network;
     MarketClock clock;
+    TimeMesh mesh;
 
     Node(int index) {
       this.index = index;
@@ -65,9 +63,9 @@ class TimeSynchronizerTest {
           () -> originNs + simulation.getTimeNs() + (long) (simulation.getTimeNs() * rateError);
       network = simulation.createNetwork("node" + index, "node" + index, monotonicClock);
       HostClock host = new HostClock(monotonicClock, this::getHostTimeNs, kernelId);
-      var mesh = new TimeMesh(network, host, new PeerTable(), MEMBERS, REPLICA_COUNT, index);
+      mesh = new TimeMesh(network, host, new PeerTable(), members, REPLICA_COUNT, index);
       var synchronizer = new TimeSynchronizer(host, mesh);
-      network.listen(MEMBERS.get(index).address(), Security.PLAIN, mesh::acceptPeer);
+      network.listen(members.get(index).address(), Security.PLAIN, mesh::acceptPeer);
       network.addAgent(synchronizer);
       clock = synchronizer.getClock();
       previousTimeNs = Long.MIN_VALUE;
@@ -90,7 +88,14 @@ class TimeSynchronizerTest {
   TimeSynchronizerTest() {
     simulation.setTickNs(50_000);
     simulation.setDelay(100_000, 100_000);
-    IntStream.range(0, NODE_COUNT).forEach(index -> nodes.add(new Node(index)));
+    IntStream.range(0, NODE_COUNT).forEach(this::addNode);
+  }
+
+  private void addNode(int index) {
+    String name = "node" + index;
+    var address = InetSocketAddress.createUnresolved(name, 7);
+    members.add(new TimeMesh.Member(name, address, Security.PLAIN, index >= FIRST_RELAY_INDEX));
+    nodes.add(new Node(index));
   }
 
   @AfterEach
@@ -117,6 +122,19 @@ class TimeSynchronizerTest {
 
     assertAllAgree(50_000);
     assertEquals(0, (double) nodes.get(3).getErrorNs(), MILLISECOND_NS);
+  }
+
+  @Test
+  void replicaProbesManyRelaysLessOftenAndKeepsTheirTime() {
+    IntStream.range(NODE_COUNT, FIRST_RELAY_INDEX + 40).forEach(this::addNode);
+    startNodes();
+    runSmoothly(2 * SECOND_NS);
+    assertAllAgree(50_000);
+
+    Node replica = nodes.getFirst();
+    assertEquals(
+        Map.of(5 * MILLISECOND_NS, 4L, 20 * MILLISECOND_NS, 40L),
+        replica.mesh.streamProbeIntervalsNs().boxed().collect(groupingBy(it -> it, counting())));
   }
 
   @Test
@@ -808,7 +826,7 @@ class TimeSynchronizerTest {
 
   private void delayLinks(int index, long outboundUs, long inboundUs, long outboundJitterUs) {
     String name = "node" + index;
-    for (TimeMesh.Member peer : MEMBERS) {
+    for (TimeMesh.Member peer : members) {
       simulation.setDelay(
           name, peer.name(), (100 + outboundUs) * 1000, (20 + outboundJitterUs) * 1000);
       simulation.setDelay(peer.name(), name, (100 + inboundUs) * 1000, 20_000);
