@@ -101,6 +101,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [One protocol break](protocol-break.md)
 - [Packed records](packed-records.md)
 - [Engine supervision](engine-supervision.md)
+- [Market events](market-events.md)
 - [Private results, topics and snapshots](private-results.md)
 
 ## Runtime

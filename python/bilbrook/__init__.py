@@ -2,6 +2,7 @@
 
 from bilbrook.batch import Batch, Record
 from bilbrook.credentials import Credentials
+from bilbrook.events import EventKind, MarketEvent
 from bilbrook.gateway import Gateway
 from bilbrook.gateway_messages import (
     Acknowledgement,
@@ -21,10 +22,12 @@ __all__ = [
     "Batch",
     "Credentials",
     "Delivery",
+    "EventKind",
     "FeedPosition",
     "Gateway",
     "HistoryChangedError",
     "Label",
+    "MarketEvent",
     "MissingResultError",
     "OccupiedError",
     "Outcome",

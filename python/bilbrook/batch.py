@@ -9,6 +9,7 @@ from typing import NamedTuple
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bilbrook.batch_sections import decode_fixed_records, decode_sections
+from bilbrook.events import MarketEvent, decode_events
 from bilbrook.results import NO_LABEL, Label, decode_stream_section
 from bilbrook.wire import ServiceError, unpack_checked
 
@@ -30,6 +31,7 @@ class Record(NamedTuple):
     declared_bound_ns: int
     payload: bytes
     label: Label = NO_LABEL
+    is_cancel_only: bool = False
 
     @property
     def is_session_end(self) -> bool:
@@ -49,6 +51,7 @@ class Batch:
     epoch: int
     previous_hash: int
     base_time_ns: int = 0
+    events: tuple[MarketEvent, ...] = ()
 
 
 class Ciphertext:
@@ -86,7 +89,7 @@ def decode_batch(encoded: bytes) -> Batch:
             f"a batch has an invalid header_length {header_length}, order_count {order_count}"
             f" or result_count {result_count}"
         )
-    model, rows, offset, streams = (
+    model, rows, offset, events, streams, marks = (
         decode_sections(encoded, header_length, section_count, order_count, record_count)
         if version >= 3
         else decode_fixed_records(encoded, header_length, model_length, record_count)
@@ -108,6 +111,9 @@ def decode_batch(encoded: bytes) -> Batch:
         range(order_count, record_count), decode_stream_section(streams), strict=False
     ):
         records[index] = records[index]._replace(label=label)
+    for index in range(min(order_count, 8 * len(marks))):
+        if marks[index // 8] >> index % 8 & 1:
+            records[index] = records[index]._replace(is_cancel_only=True)
     if offset > len(encoded):
         raise ServiceError(f"a batch has {len(encoded)} bytes, but its payloads end at {offset}")
     epoch, previous_hash = (
@@ -122,6 +128,7 @@ def decode_batch(encoded: bytes) -> Batch:
         epoch,
         previous_hash,
         base_time_ns,
+        decode_events(events),
     )
 
 

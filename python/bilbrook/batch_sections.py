@@ -7,7 +7,7 @@ from typing import NamedTuple
 from bilbrook.wire import ServiceError, unpack_checked
 
 _MODEL, _SOURCES, _SOURCE_INDEXES, _PAYLOAD_LENGTHS, _TIMES = range(1, 6)
-_STREAMS = 7
+_EVENTS, _STREAMS, _MARKS = range(6, 9)
 _DIRECTORY_ENTRY = struct.Struct("<Hi")
 _COLUMN_HEADER = struct.Struct("<iB")
 _FIXED_RECORD = struct.Struct("<HHii")
@@ -22,7 +22,9 @@ class Body(NamedTuple):
     encoded_model: bytes
     rows: Iterable[tuple[int, ...]]
     payloads_offset: int
+    events: bytes = b""
     streams: bytes = b""
+    marks: bytes = b""
 
 
 def decode_fixed_records(encoded: bytes, offset: int, model_length: int, record_count: int) -> Body:
@@ -45,7 +47,7 @@ def decode_sections(
     directory_limit = limit = offset + section_count * _DIRECTORY_ENTRY.size
     if limit > len(encoded):
         raise ServiceError(f"a batch is too short for section_count {section_count}")
-    sections = dict.fromkeys(range(_MODEL, _TIMES + 1), b"")
+    sections = dict.fromkeys(range(_MODEL, _MARKS + 1), b"")
     for section_type, length in _DIRECTORY_ENTRY.iter_unpack(encoded[offset:directory_limit]):
         if not 0 <= length <= len(encoded) - limit:
             raise ServiceError(
@@ -54,7 +56,9 @@ def decode_sections(
         sections[section_type] = encoded[limit : limit + length]
         limit += length
     rows = _decode_rows(sections, order_count, record_count) if record_count else ()
-    return Body(sections[_MODEL], rows, limit, sections.get(_STREAMS, b""))
+    return Body(
+        sections[_MODEL], rows, limit, sections[_EVENTS], sections[_STREAMS], sections[_MARKS]
+    )
 
 
 def _decode_rows(

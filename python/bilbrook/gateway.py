@@ -164,12 +164,14 @@ class Gateway:
         if self._callback_error and exception_type is None:
             raise self._callback_error
 
-    def submit(self, payload: bytes) -> asyncio.Future[Outcome]:
+    def submit(self, payload: bytes, *, is_cancel_only: bool = False) -> asyncio.Future[Outcome]:
         """Stamps and queues an order.
 
         Raises asyncio.QueueFull while too many orders are outstanding or unconfirmed.
         """
-        return self._submit_record(payload, 0)
+        if is_cancel_only and self._is_publisher:
+            raise ValueError("a publisher's result cannot have is_cancel_only")
+        return self._submit_record(payload, messages.CANCEL_ONLY_FLAG if is_cancel_only else 0)
 
     def submit_result(
         self, payload: bytes, *, topic: str | None = None, recipient: str | None = None

@@ -87,12 +87,14 @@ async def read_feed(
     position: FeedPosition | None = None,
     topics: Collection[str] | None = None,
     from_snapshot: bool = False,
+    includes_events: bool = False,
     timeout_s: float = 30,
 ) -> AsyncGenerator[Delivery, None]:
     """Yields every batch in order: after `position`, from `from_sequence`, or from the live end.
 
     `topics` limits the feed to their results and the private ones. `from_snapshot` starts each at
-    its latest complete snapshot, or without one at its first result.
+    its latest complete snapshot, or without one at its first result. With `includes_events`, the
+    feed starts with the batches of market events that precede its first record.
 
     It changes relays by itself. It raises TimeoutError if none supplies the feed for `timeout_s`,
     ServiceError for bad credentials or a position beyond either end of the log, and its subclass
@@ -112,6 +114,7 @@ async def read_feed(
     if not credentials.relays:
         raise ServiceError(f"firm {credentials.firm} has no relay endpoint")
     start_sequence = _LATEST_SNAPSHOTS if from_snapshot else from_sequence or 0
+    has_started = includes_events or position is not None
     view = _ResultView(credentials.firm, topics is not None, position)
     start_batch_numbers_by_epoch: dict[int, int] = {}
     # None from a batch or a confirmed live end until the next failure or stall.
@@ -138,7 +141,9 @@ async def read_feed(
             try:
                 if position is None and session.epoch not in start_batch_numbers_by_epoch:
                     # The live end is located once, since a later one would skip records.
-                    batch_number, sequence = await session.locate_sequence(start_sequence, deadline)
+                    batch_number, sequence = await session.locate_sequence(
+                        start_sequence, deadline, includes_events
+                    )
                     if start_sequence == _LATEST_SNAPSHOTS:
                         view.set_topic_starts(topic_names, session.topic_starts)
                     start_sequence = sequence
@@ -161,7 +166,9 @@ async def read_feed(
                         delivery = _verify_delivery(session, *batch, position, start_sequence)
                         delivery = view.attach_results(delivery, batch[0], start_sequence)
                         position = delivery.position
-                        yield delivery
+                        has_started |= session.is_results_only or bool(delivery.batch.records)
+                        if has_started:
+                            yield delivery
                     if batch or session.is_live:
                         deadline = None
                     elif session.is_stalled:

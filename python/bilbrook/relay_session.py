@@ -159,7 +159,9 @@ class RelaySession:
         """Closes the data connection. Before the relay has ended the session, that closes both."""
         self._cleanup.close()
 
-    async def locate_sequence(self, sequence: int, deadline: float) -> tuple[int, int]:
+    async def locate_sequence(
+        self, sequence: int, deadline: float, includes_events: bool = False
+    ) -> tuple[int, int]:
         """Returns the number of the batch that holds `sequence`, and `sequence`.
 
         For 0, it returns the number and the first sequence number of the next batch, and for -1
@@ -167,7 +169,7 @@ class RelaySession:
 
         Raises ConnectionError if the relay is stalled once `time.monotonic()` passes `deadline`.
         """
-        self._send_request(_LOCATE, struct.pack("<q", sequence))
+        self._send_request(_LOCATE, struct.pack("<q?", sequence, includes_events))
         while not self._next_batch_number:
             if self.is_stalled and time.monotonic() > deadline:
                 raise ConnectionError(f"the relay has no leader, or lacks sequence {sequence}")

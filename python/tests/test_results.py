@@ -1,5 +1,6 @@
 """Private results, topics and snapshots, against a real local cluster."""
 
+import asyncio
 import contextlib
 import subprocess
 from collections.abc import AsyncGenerator, Iterator
@@ -11,6 +12,7 @@ from bilbrook import (
     Acknowledgement,
     Credentials,
     Delivery,
+    EventKind,
     Gateway,
     Label,
     MissingResultError,
@@ -102,3 +104,21 @@ def test_standby_does_not_fence_live_publisher(firms: Firms) -> None:
             assert isinstance(await engine.submit(b"still live"), Acknowledgement)
 
     run_test(log_on_twice())
+
+
+def test_reads_events_and_cancel_only_mark(firms: Firms) -> None:
+    async def submit_and_read() -> None:
+        async with Gateway(firms["demo"]) as gateway:
+            while isinstance(outcome := await gateway.submit(b"c", is_cancel_only=True), Refusal):
+                await asyncio.sleep(0.01)
+        records: list[Record] = []
+        feed = read_feed(firms["acme"], outcome.sequence, includes_events=True)
+        async with contextlib.aclosing(feed):
+            async for delivery in feed:
+                if records and not delivery.records:
+                    assert [event.kind for event in delivery.batch.events] == [EventKind.TIME]
+                    break
+                records += delivery.records
+        assert [(record.payload, record.is_cancel_only) for record in records] == [(b"c", True)]
+
+    run_test(submit_and_read())

@@ -96,4 +96,7 @@
     <field name="endBatchNumber" id="8" type="int64" description="Of that snapshot's last part"/>
     <data name="name" id="9" type="bytes"/>
   </sbe:message>
+  <sbe:message name="AnnouncedStateRecord" id="92" sinceVersion="4" description="Only in a snapshot: market events that rebuild what the feed has announced">
+    <data name="events" id="1" type="bytes"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -87,6 +87,7 @@
   </sbe:message>
   <sbe:message name="Locate" id="9">
     <field name="sequence" id="1" type="int64" description="0 selects the next batch to be released, and -1 the latest snapshots of the selected topics"/>
+    <field name="includesEvents" id="2" type="uint8" description="1 to start with the batches without records that precede that record"/>
   </sbe:message>
   <sbe:message name="LocateReply" id="10" description="For -1, followed by an i64 for each topic: its first sequence number">
     <field name="batchNumber" id="1" type="int64"/>
@@ -215,6 +216,7 @@
     <field name="releasedBatchNumber" id="6" type="int64" description="The requester's release position"/>
     <field name="releasedHash" id="7" type="int64" description="Its running hash according to the leader; 0 if unknown"/>
     <field name="releasedTerm" id="8" type="int64" description="The term of that leader"/>
+    <field name="includesEvents" id="20" type="uint8" description="As in Locate"/>
   </sbe:message>
   <sbe:message name="TopicStarts" id="40" description="Precedes the FetchEnd for the sequence -1">
     <field name="batchNumber" id="1" type="int64"/>

@@ -6,7 +6,7 @@
   sinceVersion, and raise the version. The id equals that of admin.xml, but the versions are independent.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-    package="org.bilbrook.protocol.sbe.registry" id="6" version="3" byteOrder="littleEndian">
+    package="org.bilbrook.protocol.sbe.registry" id="6" version="4" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <sbe:message name="RegistryDocument" id="6">
@@ -19,6 +19,7 @@
       <field name="maxUplinkDelayNs" id="9" type="int64" sinceVersion="2"/>
       <field name="overlapEndMs" id="10" type="int64" sinceVersion="2" description="Unix time at which previousTokenHash expires"/>
       <field name="cancelsOnDisconnect" id="13" type="uint8" sinceVersion="2"/>
+      <field name="allowsCancels" id="21" type="uint8" sinceVersion="4"/>
       <group name="gateways" id="5">
         <field name="gatewayId" id="1" type="uint16"/>
       </group>

@@ -2,6 +2,9 @@ package org.bilbrook.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.bilbrook.cli.engine.ExampleEngine;
 import org.bilbrook.client.Credentials;
@@ -21,8 +24,14 @@ final class ExampleEngineCommand implements Callable<Integer> {
       description = "Credentials of a firm with the publisher and participant roles.")
   private Path credentialsFile = Path.of("");
 
+  @Option(
+      names = "--close",
+      paramLabel = "PRODUCT=TIME",
+      description = "A gate closure, such as Q48=2027-01-10T11:55:00Z. Keep it across restarts.")
+  private Map<String, Instant> closureTimes = new TreeMap<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    throw new IOException(ExampleEngine.runEngine(Credentials.load(credentialsFile)));
+    throw new IOException(ExampleEngine.runEngine(Credentials.load(credentialsFile), closureTimes));
   }
 }

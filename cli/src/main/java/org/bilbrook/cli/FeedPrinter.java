@@ -8,12 +8,15 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.Locale;
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.protocol.ResultCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,7 @@ final class FeedPrinter {
       "sequence,batch,kind,gateway_id,corrected_ns,declared_bound_ns,late,payload,payload_base64";
   private static final String CSV_LABEL_HEADER =
       ",topic,recipient,stream_sequence,snapshot,snapshot_start,snapshot_end";
+  private static final byte[] JSON_CANCEL_ONLY = encodeAscii(",\"cancel_only\":true");
   private static final byte[] JSON_STREAM_SEQUENCE = encodeAscii(",\"stream_sequence\":");
 
   private static final byte[] CSV_TEXT_FIELD_END = encodeAscii("\",");
@@ -107,6 +111,27 @@ final class FeedPrinter {
     if (format == Format.CSV) {
       appendBytes(encodeAscii(CSV_HEADER + (hasTopics ? CSV_LABEL_HEADER : "") + "\n"));
       flushLines();
+    }
+  }
+
+  /** Prints a batch's events as JSON Lines. */
+  void printEvents(BatchView batch) throws IOException {
+    for (MarketEvent event : batch.decodeEvents()) {
+      var line =
+          new StringBuilder("{\"event\":\"").append(event.kind().name().toLowerCase(Locale.ROOT));
+      line.append("\",\"batch\":").append(batch.getBatchNumber());
+      line.append(",\"utc\":\"")
+          .append(Instant.ofEpochSecond(0, event.utcNs()))
+          .append("\",\"utc_ns\":")
+          .append(event.utcNs());
+      if (event.hasGateway()) {
+        line.append(",\"gateway_id\":").append(event.gatewayId());
+      }
+      if (event.kind() == MarketEvent.Kind.SUSPEND) {
+        line.append(",\"allow_cancels\":").append(event.allowsCancels());
+      }
+      appendBytes(encodeAscii(line.toString()));
+      endLine();
     }
   }
 
@@ -234,6 +259,9 @@ final class FeedPrinter {
       appendNumber(syntax.orderGateway, batch.getGatewayId(index));
       appendNumber(syntax.correctedTime, batch.getCorrectedTimeNs(index));
       appendNumber(syntax.declaredBound, batch.getDeclaredBoundNs(index));
+      if (format == Format.JSONL && batch.isCancelOnly(index)) {
+        appendBytes(JSON_CANCEL_ONLY);
+      }
     } else {
       appendNumber(
           batch.isSessionEnd(index) ? syntax.sessionEndGateway : syntax.resultGateway,

@@ -207,10 +207,19 @@ final class FirmCommand {
   }
 
   @Command(name = "suspend", description = "Refuse a firm's orders. It keeps its token and feed.")
-  void suspendFirm(@Mixin ClusterOptions cluster, @Parameters(paramLabel = "NAME") String name)
+  void suspendFirm(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--allow-cancels", description = "Still accept its cancel-only orders.")
+          boolean allowsCancels)
       throws IOException {
-    applyChange(cluster, manager -> manager.suspendFirm(name));
-    System.out.println("Suspended " + name);
+    applyChange(
+        cluster,
+        allowsCancels
+            ? manager -> manager.suspendFirmExceptCancels(name)
+            : manager -> manager.suspendFirm(name));
+    System.out.println(
+        "Suspended " + name + (allowsCancels ? ", except for cancel-only orders" : ""));
   }
 
   @Command(name = "reinstate", description = "Accept the orders of a suspended firm again.")

@@ -44,7 +44,8 @@ final class OrderReader {
       byte[] payload,
       ResultLabel label,
       @Nullable String snapshotTopic,
-      @Nullable Boolean isSnapshotEnd) {}
+      @Nullable Boolean isSnapshotEnd,
+      boolean isCancelOnly) {}
 
   private final CharsetEncoder encoder = UTF_8.newEncoder();
   private final TokenInput source;
@@ -79,16 +80,10 @@ final class OrderReader {
   }
 
   /**
-   * Returns the next payload, or null at the end of the input.
+   * Returns the next line, or null at the end of the input. Only a result can have labels.
    *
    * @throws IllegalArgumentException with the line number, if the next order is malformed
    */
-  byte @Nullable [] readPayload() throws IOException {
-    Line line = readLine(false);
-    return line == null ? null : line.payload();
-  }
-
-  /** Like {@link #readPayload}, and accepts labels if {@code isResult}. */
   @Nullable Line readLine(boolean isResult) throws IOException {
     int lineNumber = 0;
     try {
@@ -125,6 +120,7 @@ final class OrderReader {
     String recipient = null;
     boolean isSnapshot = false;
     Boolean isSnapshotEnd = null;
+    boolean isCancelOnly = false;
     Set<String> fieldNames = new HashSet<>();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       if (!isResult && RESULT_FIELDS.contains(name)) {
@@ -139,6 +135,7 @@ final class OrderReader {
         case "payload_base64" -> payload = Base64.getDecoder().decode(readText(name));
         case "topic" -> topic = readText(name);
         case "recipient" -> recipient = readText(name);
+        case "cancel_only" -> isCancelOnly = readBoolean(name);
         case "snapshot" -> isSnapshot = readBoolean(name);
         case "snapshot_end" -> isSnapshotEnd = readBoolean(name);
         default ->
@@ -154,14 +151,18 @@ final class OrderReader {
           "the payload has %d bytes; the limit is %d"
               .formatted(payload.length, Limits.MAX_PAYLOAD_LENGTH));
     }
+    if (isResult && isCancelOnly) {
+      throw new IllegalArgumentException(
+          "\"cancel_only\" marks an order, and excludes --publisher");
+    }
     if (isSnapshotEnd != null && !isSnapshot) {
       throw new IllegalArgumentException("\"snapshot_end\" needs \"snapshot\": true");
     }
     ResultLabel label = recipient == null ? ResultLabel.NONE : ResultLabel.forRecipient(recipient);
     label = topic == null ? label : label.withTopic(topic);
     return isSnapshot
-        ? new Line(payload, label.withSnapshotPart(false, false), topic, isSnapshotEnd)
-        : new Line(payload, label, null, null);
+        ? new Line(payload, label.withSnapshotPart(false, false), topic, isSnapshotEnd, false)
+        : new Line(payload, label, null, null, isCancelOnly);
   }
 
   private String readText(String name) throws IOException {

@@ -3,13 +3,10 @@ package org.bilbrook.cli;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
-import org.bilbrook.protocol.ResultLabel;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a publisher's results, and finds the first and the last part of each snapshot. */
 final class ResultReader {
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Result(ResultLabel label, byte[] payload) {}
 
   private final OrderReader reader;
   private final Set<String> openTopics = new HashSet<>();
@@ -21,7 +18,7 @@ final class ResultReader {
   }
 
   /** Returns the next result, or null at the end of the input. */
-  @Nullable Result readResult() throws IOException {
+  OrderReader.@Nullable Line readResult() throws IOException {
     if (nextError != null) {
       throw nextError;
     }
@@ -32,14 +29,15 @@ final class ResultReader {
     }
     String topic = line.snapshotTopic();
     if (topic == null) {
-      return new Result(line.label(), line.payload());
+      return line;
     }
     boolean isLast = line.isSnapshotEnd() == null ? isEndOfSnapshot(topic) : line.isSnapshotEnd();
     boolean isFirst = openTopics.add(topic);
     if (isLast) {
       openTopics.remove(topic);
     }
-    return new Result(line.label().withSnapshotPart(isFirst, isLast), line.payload());
+    return new OrderReader.Line(
+        line.payload(), line.label().withSnapshotPart(isFirst, isLast), topic, isLast, false);
   }
 
   /** A malformed line may have been a further part, so it leaves the snapshot incomplete. */

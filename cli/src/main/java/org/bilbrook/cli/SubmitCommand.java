@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
     description = {
       "Submit orders from standard input, and print one outcome for each, both as JSON Lines.",
       "An input line is {\"payload\": \"text\"} or {\"payload_base64\": \"AAEC\"}.",
+      "An order can have \"cancel_only\": true.",
       "A result can also have \"topic\", \"recipient\" (a firm) and \"snapshot\": true. A snapshot",
       "ends with the last of its consecutive lines, or with \"snapshot_end\": true.",
       "Exit status: 0, all acknowledged; 1, an order was refused; 2, an error."
@@ -196,23 +197,21 @@ final class SubmitCommand implements Callable<Integer> {
     var results = new ResultReader(reader);
     long dueTimeNs = System.nanoTime();
     while (true) {
-      ResultReader.Result result = isPublisher ? results.readResult() : null;
-      byte[] payload =
-          isPublisher ? (result == null ? null : result.payload()) : reader.readPayload();
-      if (payload == null) {
+      OrderReader.Line line = isPublisher ? results.readResult() : reader.readLine(false);
+      if (line == null) {
         return;
       }
       OrderResubmitter.Submitter submitter =
-          result == null
-              ? client::submitUnstamped
-              : bytes -> client.submitResult(result.label(), bytes);
+          isPublisher
+              ? payload -> client.submitResult(line.label(), payload)
+              : payload -> client.submitUnstamped(payload, line.isCancelOnly());
       printer.acquirePermit();
       if (intervalNs > 0) {
         dueTimeNs = waitUntilDue(dueTimeNs) + intervalNs;
       }
       printer.checkOutput();
       // The client's buffer holds every permitted order, so only its handoff queue can be full.
-      while (!resubmitter.trySubmitOrder(submitter, payload)) {
+      while (!resubmitter.trySubmitOrder(submitter, line.payload())) {
         LockSupport.parkNanos(BACKPRESSURE_DELAY_NS);
       }
     }

@@ -56,6 +56,11 @@ final class TailCommand implements Callable<Integer> {
       description = "Start each topic at its latest complete snapshot, or else its first result.")
   private boolean isFromSnapshot;
 
+  @Option(
+      names = "--events",
+      description = "Also print halts, changes of firms and the time; only as jsonl.")
+  private boolean isPrintingEvents;
+
   @Option(names = "--to", paramLabel = "N", description = "Stop after this sequence number.")
   private long toSequence = Long.MAX_VALUE;
 
@@ -90,6 +95,9 @@ final class TailCommand implements Callable<Integer> {
     if (toSequence < 1) {
       throw new IllegalArgumentException("--to must be at least 1, but is " + toSequence);
     }
+    if (isPrintingEvents && format != FeedPrinter.Format.JSONL) {
+      throw new IllegalArgumentException("--events needs --format jsonl");
+    }
     ParticipantSettings settings = createSettings();
     Credentials credentials = Credentials.load(credentialsFile);
     try (var output = new Output(recordingFile)) {
@@ -117,6 +125,7 @@ final class TailCommand implements Callable<Integer> {
         ParticipantSettings.createDefault()
             .withStartSequence(fromSequence == null ? ParticipantSettings.LIVE_END : fromSequence)
             .withConnectTimeout(timeout);
+    settings = isPrintingEvents ? settings.withEvents() : settings;
     List<String> names =
         topics == null ? List.of() : topics.stream().filter(topic -> !topic.isEmpty()).toList();
     if (isFromSnapshot && (names.isEmpty() || fromSequence != null)) {
@@ -151,6 +160,9 @@ final class TailCommand implements Callable<Integer> {
       BatchView batch = delivery.getBatch();
       try {
         recordBatch(delivery);
+        if (isPrintingEvents && delivery.getStartIndex() == 0) {
+          printer.printEvents(batch);
+        }
         printer.printDelivery(delivery, toSequence);
       } catch (IOException e) {
         completion.completeExceptionally(e);

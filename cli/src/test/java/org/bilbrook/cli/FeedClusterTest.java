@@ -101,7 +101,7 @@ class FeedClusterTest {
     List<String> csv = runTail("--from", 1, "--to", 2, "--format", "csv").output().lines().toList();
 
     assertEquals(2, json.size(), json::toString);
-    assertTrue(json.get(0).startsWith("{\"sequence\":1,\"batch\":1,\"kind\":\"order\","));
+    assertTrue(json.get(0).matches("\\{\"sequence\":1,\"batch\":\\d+,\"kind\":\"order\",.*"));
     assertTrue(json.get(0).endsWith("\"payload\":\"say \\\"größe\\\", twice\"}"), json.get(0));
     assertTrue(json.get(1).endsWith("\"payload_base64\":\"AAEC\"}"), json.get(1));
     assertTrue(csv.get(1).endsWith(",\"say \"\"größe\"\", twice\","), csv.get(1));

@@ -51,10 +51,11 @@ class OrderReaderTest {
         bytes.asCharBuffer().put(text);
         var reader = new OrderReader(new ByteArrayInputStream(bytes.array()));
 
-        assertEquals("\uFFFD\uD83D\uDE00", new String(reader.readPayload(), UTF_8));
+        assertEquals("\uFFFD\uD83D\uDE00", new String(reader.readLine(false).payload(), UTF_8));
         assertEquals(
             "line 2: invalid UTF-16: an unpaired surrogate or an incomplete character",
-            assertThrows(IllegalArgumentException.class, reader::readPayload).getMessage());
+            assertThrows(IllegalArgumentException.class, () -> reader.readLine(false))
+                .getMessage());
       }
     }
   }
@@ -79,10 +80,11 @@ class OrderReaderTest {
             "{\"payload\": \"a }\"}" + lineEnd + "{\"payload\": \"b\"}" + suffix + lineEnd;
         var reader = new OrderReader(new ByteArrayInputStream(text.getBytes(charset)));
 
-        assertEquals("a }", new String(reader.readPayload(), UTF_8));
+        assertEquals("a }", new String(reader.readLine(false).payload(), UTF_8));
         assertEquals(
             "line 2: invalid JSON: the line continues after the object",
-            assertThrows(IllegalArgumentException.class, reader::readPayload).getMessage());
+            assertThrows(IllegalArgumentException.class, () -> reader.readLine(false))
+                .getMessage());
       }
     }
   }
@@ -96,7 +98,7 @@ class OrderReaderTest {
 
     var reader = new OrderReader(new SequenceInputStream(line, closedInput));
 
-    assertEquals("a", new String(reader.readPayload(), UTF_8));
+    assertEquals("a", new String(reader.readLine(false).payload(), UTF_8));
   }
 
   @Test
@@ -119,7 +121,8 @@ class OrderReaderTest {
   private static List<String> readPayloads(String text, Charset charset) throws IOException {
     var reader = new OrderReader(new ByteArrayInputStream(text.getBytes(charset)));
     List<String> payloads = new ArrayList<>();
-    for (byte[] payload = reader.readPayload(); payload != null; payload = reader.readPayload()) {
+    for (var line = reader.readLine(false); line != null; line = reader.readLine(false)) {
+      byte[] payload = line.payload();
       payloads.add(new String(payload, UTF_8));
     }
     return payloads;

@@ -74,10 +74,10 @@ class ResultReaderTest {
 
     assertEquals(
         "line 1: \"recipient\" labels a result, and needs --publisher",
-        assertThrows(IllegalArgumentException.class, reader::readPayload).getMessage());
+        assertThrows(IllegalArgumentException.class, () -> reader.readLine(false)).getMessage());
   }
 
-  private static String describePart(ResultReader.Result result) {
+  private static String describePart(OrderReader.Line result) {
     int flags = result.label().getFlags();
     return ((flags & ResultBody.FIRST_PART_FLAG) == 0 ? "" : "first")
         + ((flags & ResultBody.LAST_PART_FLAG) == 0 ? "" : "last");

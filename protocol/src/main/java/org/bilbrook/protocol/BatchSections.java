@@ -18,7 +18,9 @@ final class BatchSections {
   static final int SOURCE_INDEXES = 3;
   static final int PAYLOAD_LENGTHS = 4;
   static final int TIMES = 5;
+  static final int EVENTS = 6;
   static final int STREAMS = 7;
+  static final int MARKS = 8;
 
   /** This many consecutive orders share the base of their time offsets. */
   static final int TIME_GROUP_SIZE = 16;
@@ -41,6 +43,10 @@ final class BatchSections {
   private int modelLength;
   private int streamsOffset;
   private int streamsLength;
+  private int eventsOffset;
+  private int eventsLength;
+  private int marksOffset;
+  private int marksLength;
 
   static int countTimeGroups(int orderCount) {
     return (orderCount + TIME_GROUP_SIZE - 1) / TIME_GROUP_SIZE;
@@ -64,7 +70,7 @@ final class BatchSections {
         throw new FormatException(
             "section of type %d and length %d exceeds its batch".formatted(type, length));
       }
-      if (type <= STREAMS) {
+      if (type <= MARKS) {
         wrapSection(type, sectionOffset, sectionOffset + length);
         missingBits &= ~(1 << type);
       }
@@ -117,6 +123,20 @@ final class BatchSections {
     return streamsLength;
   }
 
+  int getEventsOffset() {
+    return eventsOffset;
+  }
+
+  int getEventsLength() {
+    return eventsLength;
+  }
+
+  boolean isCancelOnly(int index) {
+    int byteIndex = Objects.checkIndex(index, recordCount) / Byte.SIZE;
+    return byteIndex < marksLength
+        && (buffer.getByte(marksOffset + byteIndex) >> index % Byte.SIZE & 1) != 0;
+  }
+
   int getGatewayId(int index) {
     return gatewayIds.getValue(buffer, getSourceIndex(index)) & 0xffff;
   }
@@ -157,6 +177,8 @@ final class BatchSections {
     modelOffset = offset;
     modelLength = newModelLength;
     streamsLength = 0;
+    eventsLength = 0;
+    marksLength = 0;
     orderCount = orders;
     recordCount = records;
   }
@@ -185,6 +207,14 @@ final class BatchSections {
       case STREAMS -> {
         streamsOffset = offset;
         streamsLength = limit - offset;
+      }
+      case EVENTS -> {
+        eventsOffset = offset;
+        eventsLength = limit - offset;
+      }
+      case MARKS -> {
+        marksOffset = offset;
+        marksLength = limit - offset;
       }
       default -> {}
     }

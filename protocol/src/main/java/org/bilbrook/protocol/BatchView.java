@@ -2,6 +2,7 @@ package org.bilbrook.protocol;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.List;
 import java.util.zip.CRC32;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -239,6 +240,26 @@ public final class BatchView {
   /** Returns whether a result is private or has a topic; see {@link StreamSection}. */
   public boolean hasStreams() {
     return getStreamsLength() > 0;
+  }
+
+  /** Returns whether the record is an order that its gateway has marked as cancel-only. */
+  public boolean isCancelOnly(int index) {
+    return sections.isCancelOnly(index);
+  }
+
+  /** Decodes the events, which precede the records. A batch may have events and no record. */
+  public List<MarketEvent> decodeEvents() {
+    return getEventsLength() == 0
+        ? List.of()
+        : MarketEvent.decodeEvents(buffer, getEventsOffset(), getEventsLength());
+  }
+
+  int getEventsOffset() {
+    return sections.getEventsOffset();
+  }
+
+  int getEventsLength() {
+    return sections.getEventsLength();
   }
 
   int getStreamsOffset() {

@@ -24,10 +24,14 @@ public final class BatchWriter {
 
   private final ExpandableArrayBuffer payloads = new ExpandableArrayBuffer();
 
-  /** The Streams section of the next batch. */
+  /** The Streams and Events sections of the next batch. */
   private final ExpandableArrayBuffer streams = new ExpandableArrayBuffer();
 
+  private final ExpandableArrayBuffer events = new ExpandableArrayBuffer();
   private int streamsLength;
+  private int eventsLength;
+  private boolean hasMarks;
+  private int marksOffset;
 
   /** A hint, which {@link #sourceKeys} confirms. */
   private final short[] sourceIndexesByGateway = new short[Limits.MAX_GATEWAY_COUNT];
@@ -89,9 +93,11 @@ public final class BatchWriter {
     this.baseTimeNs = baseTimeNs;
     this.orderCount = orderCount;
     resetRecords(orderCount + resultCount);
+    int extraCount =
+        Integer.signum(streamsLength) + Integer.signum(eventsLength) + (hasMarks ? 1 : 0);
     int sectionCount =
         Integer.signum(encodedModel.length)
-            + Integer.signum(streamsLength)
+            + extraCount
             + 3 * Integer.signum(recordCount)
             + Integer.signum(orderCount);
     buffer.putInt(offset, BatchView.FORMAT_VERSION, LITTLE_ENDIAN);
@@ -106,7 +112,7 @@ public final class BatchWriter {
     buffer.putLong(offset + BatchView.BASE_TIME_OFFSET, baseTimeNs, LITTLE_ENDIAN);
     buffer.putLong(offset + BatchView.TIE_SEED_OFFSET, tieSeed, LITTLE_ENDIAN);
     writeHistoryFields(buffer, offset, 0, 0);
-    hasFixedRecords = recordCount > 0 && recordCount <= maxFixedRecordCount && streamsLength == 0;
+    hasFixedRecords = recordCount > 0 && recordCount <= maxFixedRecordCount && extraCount == 0;
     if (hasFixedRecords) {
       buffer.putInt(offset, FIXED_FORMAT_VERSION, LITTLE_ENDIAN);
       buffer.putInt(offset + BatchView.MODEL_LENGTH_OFFSET, encodedModel.length, LITTLE_ENDIAN);
@@ -125,6 +131,18 @@ public final class BatchWriter {
       finishSection(BatchSections.STREAMS, sectionsLimit + streamsLength);
       streamsLength = 0;
     }
+    if (eventsLength > 0) {
+      buffer.putBytes(sectionsLimit, events, 0, eventsLength);
+      finishSection(BatchSections.EVENTS, sectionsLimit + eventsLength);
+      eventsLength = 0;
+    }
+    if (hasMarks) {
+      int marksLength = (orderCount + Byte.SIZE - 1) / Byte.SIZE;
+      marksOffset = sectionsLimit;
+      buffer.setMemory(marksOffset, marksLength, (byte) 0);
+      finishSection(BatchSections.MARKS, marksOffset + marksLength);
+      hasMarks = false;
+    }
     return this;
   }
 
@@ -132,6 +150,29 @@ public final class BatchWriter {
   public void setStreams(DirectBuffer section, int sectionOffset, int length) {
     streams.putBytes(0, section, sectionOffset, length);
     streamsLength = length;
+  }
+
+  /** Sets the {@link MarketEvent}s of the batch that is started next. */
+  public void setEvents(DirectBuffer section, int sectionOffset, int length) {
+    events.putBytes(0, section, sectionOffset, length);
+    eventsLength = length;
+  }
+
+  /** Gives the batch that is started next the events of {@code batch}. */
+  public void copyEvents(BatchView batch) {
+    if (batch.getEventsLength() > 0) {
+      setEvents(batch.getBuffer(), batch.getEventsOffset(), batch.getEventsLength());
+    }
+  }
+
+  /** Lets the batch that is started next take {@link #markCancelOnly}. */
+  public void reserveMarks() {
+    hasMarks = true;
+  }
+
+  public void markCancelOnly(int orderIndex) {
+    int byteOffset = marksOffset + orderIndex / Byte.SIZE;
+    buffer.putByte(byteOffset, (byte) (buffer.getByte(byteOffset) | 1 << orderIndex % Byte.SIZE));
   }
 
   /** Gives the batch that is started next the labels of the results of {@code batch}. */

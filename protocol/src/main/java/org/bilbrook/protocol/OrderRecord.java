@@ -13,6 +13,12 @@ import org.agrona.MutableDirectBuffer;
 public final class OrderRecord {
   public static final int HEADER_LENGTH = 6;
 
+  /**
+   * The gateway states that the order only cancels others. In a result, the bit has another
+   * meaning.
+   */
+  public static final int CANCEL_ONLY_FLAG = 1 << 15;
+
   static final int LENGTH_MASK = 0x7ff;
 
   private static final int PAYLOAD_LENGTH_OFFSET = 4;

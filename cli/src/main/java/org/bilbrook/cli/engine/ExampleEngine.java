@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +44,7 @@ public final class ExampleEngine implements FeedListener {
 
   private record Result(long number, ResultLabel label, String text) {}
 
-  private final Market market = new Market(this::addResult);
+  private final Market market;
   private final BlockingQueue<String> stopReasons = new LinkedBlockingQueue<>();
   private final ArrayDeque<Result> unpublishedResults = new ArrayDeque<>();
   private final int gatewayId;
@@ -52,7 +54,8 @@ public final class ExampleEngine implements FeedListener {
   /** The number of this gateway's results that the log is known to have. */
   private long publishedCount;
 
-  private ExampleEngine(int gatewayId) {
+  private ExampleEngine(int gatewayId, Map<String, Instant> closureTimes) {
+    market = new Market(this::addResult, closureTimes);
     this.gatewayId = gatewayId;
   }
 
@@ -60,11 +63,14 @@ public final class ExampleEngine implements FeedListener {
    * Runs until the feed or the publisher's session ends, and returns the reason.
    *
    * @param credentials of a firm with the publisher and participant roles
+   * @param closureTimes by product; every engine of one gateway needs the same
    */
-  public static String runEngine(Credentials credentials) throws IOException, InterruptedException {
+  public static String runEngine(Credentials credentials, Map<String, Instant> closureTimes)
+      throws IOException, InterruptedException {
     GatewaySettings settings = GatewaySettings.create(credentials).asStandbyPublisher();
-    ParticipantSettings feedSettings = ParticipantSettings.createDefault().withStartSequence(1);
-    var engine = new ExampleEngine(settings.gatewayId());
+    ParticipantSettings feedSettings =
+        ParticipantSettings.createDefault().withStartSequence(1).withEvents();
+    var engine = new ExampleEngine(settings.gatewayId(), closureTimes);
     try (var feed = ParticipantClient.start(credentials, feedSettings, engine)) {
       while (true) {
         String reason = engine.stopReasons.poll(LOGON_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -85,12 +91,17 @@ public final class ExampleEngine implements FeedListener {
   @Override
   public synchronized void onBatch(Delivery delivery) {
     BatchView batch = delivery.getBatch();
+    batch.decodeEvents().forEach(market::applyEvent);
     int payloadOffset = batch.getFirstPayloadOffset();
     for (int index = 0; index < batch.getOrderCount(); index++) {
       int length = batch.getPayloadLength(index);
       String text = batch.getBuffer().getStringWithoutLengthAscii(payloadOffset, length);
       payloadOffset += length;
-      market.applyOrder(batch.getFirstSequence() + index, batch.getGatewayId(index), text);
+      market.applyOrder(
+          batch.getFirstSequence() + index,
+          batch.getGatewayId(index),
+          text,
+          batch.isCancelOnly(index));
     }
     for (int index = batch.getOrderCount(); index < batch.getRecordCount(); index++) {
       if (batch.isSessionEnd(index)) {

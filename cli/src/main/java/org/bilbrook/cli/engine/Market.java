@@ -1,11 +1,15 @@
 package org.bilbrook.cli.engine;
 
+import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.protocol.ResultLabel;
 
 /** The books of all products. Its results are a deterministic function of the feed. */
@@ -28,19 +32,45 @@ final class Market {
   }
 
   private final BiConsumer<ResultLabel, String> publisher;
+  private final Map<String, Instant> pendingClosures;
+  private final Set<String> closedProducts = new HashSet<>();
   private final Map<String, Product> products = new TreeMap<>();
 
   /** For orders without a product. Its trades are public, and have no topic. */
   private final OrderBook defaultBook = new OrderBook();
 
-  Market(BiConsumer<ResultLabel, String> publisher) {
+  /** {@code closureTimes} has the gate closure of some products. */
+  Market(BiConsumer<ResultLabel, String> publisher, Map<String, Instant> closureTimes) {
+    pendingClosures = new TreeMap<>(closureTimes);
     this.publisher = publisher;
   }
 
+  /** Closes the products that are due, and removes the orders of a firm that cannot cancel them. */
+  void applyEvent(MarketEvent event) {
+    if (event.kind() == MarketEvent.Kind.REVOKE
+        || (event.kind() == MarketEvent.Kind.SUSPEND && !event.allowsCancels())) {
+      cancelOrders(event.gatewayId());
+    }
+    Instant now = Instant.ofEpochSecond(0, event.utcNs());
+    pendingClosures.forEach(
+        (name, time) -> {
+          if (!now.isBefore(time)) {
+            closedProducts.add(name);
+            products.remove(name);
+            publisher.accept(ResultLabel.forTopic(name).withSnapshotPart(true, true), "CLOSED");
+          }
+        });
+    pendingClosures.keySet().removeAll(closedProducts);
+  }
+
   /** Applies text such as {@code Q48 BUY 10 4250} or {@code Q48 CANCEL 7}. */
-  void applyOrder(long sequence, int gatewayId, String text) {
+  void applyOrder(long sequence, int gatewayId, String text, boolean isCancelOnly) {
     Matcher fields = PRODUCT_ORDER.matcher(text);
-    if (!fields.matches()) {
+    boolean hasProduct = fields.matches();
+    if (isCancelOnly && OrderBook.isOrder(hasProduct ? fields.group(2) : text)) {
+      return;
+    }
+    if (!hasProduct) {
       defaultBook
           .matchOrder(sequence, gatewayId, text)
           .forEach(trade -> publisher.accept(ResultLabel.NONE, trade.formatTrade()));
@@ -48,7 +78,7 @@ final class Market {
     }
     String name = fields.group(1);
     Product product =
-        OrderBook.isOrder(fields.group(2))
+        OrderBook.isOrder(fields.group(2)) && !closedProducts.contains(name)
             ? products.computeIfAbsent(name, Product::new)
             : products.get(name);
     if (product == null) {

@@ -3,6 +3,7 @@ package org.bilbrook.cli.engine;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,24 +11,26 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.protocol.ResultBody;
 import org.bilbrook.protocol.ResultLabel;
 import org.junit.jupiter.api.Test;
 
 class MarketTest {
   private final List<String> results = new ArrayList<>();
-  private final Market market = new Market(this::addResult);
+  private final Market market =
+      new Market(this::addResult, Map.of("Q50", Instant.ofEpochSecond(0, 100)));
   private final Map<String, String> subscriberBook = new TreeMap<>();
   private final Map<String, String> snapshotBook = new TreeMap<>();
   private int snapshotCount;
 
   @Test
   void publishesPrivateFillsAndAnonymousTrades() {
-    market.applyOrder(1, 7, "Q48 SELL 5 10");
-    market.applyOrder(2, 8, "Q49 BUY 5 10");
-    market.applyOrder(3, 8, "Q48 BUY 2 11");
-    market.applyOrder(4, 8, "Q48 CANCEL 1");
-    market.applyOrder(5, 7, "Q48 CANCEL 1");
+    market.applyOrder(1, 7, "Q48 SELL 5 10", false);
+    market.applyOrder(2, 8, "Q49 BUY 5 10", false);
+    market.applyOrder(3, 8, "Q48 BUY 2 11", false);
+    market.applyOrder(4, 8, "Q48 CANCEL 1", false);
+    market.applyOrder(5, 7, "Q48 CANCEL 1", false);
     market.cancelOrders(8);
 
     assertEquals(
@@ -49,10 +52,32 @@ class MarketTest {
 
     for (int sequence = 1; sequence <= 20 * Market.SNAPSHOT_INTERVAL; sequence++) {
       String side = random.nextBoolean() ? "Q48 BUY " : "Q48 SELL ";
-      market.applyOrder(sequence, 0, side + random.nextInt(1, 9) + " " + random.nextInt(200));
+      market.applyOrder(
+          sequence, 0, side + random.nextInt(1, 9) + " " + random.nextInt(200), false);
     }
 
     assertTrue(snapshotCount >= 20, "snapshotCount is " + snapshotCount);
+  }
+
+  @Test
+  void followsEventsAndEnforcesCancelOnly() {
+    market.applyOrder(1, 7, "Q50 SELL 5 10", false);
+    market.applyOrder(2, 7, "Q50 SELL 5 11", false);
+    market.applyEvent(new MarketEvent(MarketEvent.Kind.SUSPEND, 98, 7, true));
+    market.applyOrder(3, 7, "Q50 BUY 5 10", true);
+    market.applyOrder(4, 7, "Q50 CANCEL 1", true);
+    market.applyEvent(new MarketEvent(MarketEvent.Kind.REVOKE, 99, 7, false));
+    market.applyEvent(new MarketEvent(MarketEvent.Kind.TIME, 100, 0, false));
+    market.applyOrder(5, 8, "Q50 BUY 5 10", false);
+
+    assertEquals(
+        List.of(
+            "Q50 LEVEL SELL 5 10",
+            "Q50 LEVEL SELL 5 11",
+            "Q50 LEVEL SELL 0 10",
+            "Q50 LEVEL SELL 0 11",
+            "Q50 CLOSED"),
+        results);
   }
 
   private void addResult(ResultLabel label, String text) {

@@ -12,6 +12,7 @@ import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.DatagramCipher;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.protocol.sbe.gateway.LogonAcceptedDecoder;
 import org.bilbrook.protocol.sbe.gateway.StatusDecoder;
@@ -126,6 +127,15 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     int bodyLength = label.writeBody(resultBody, payload, offset, length);
     return submitRecord(
         settings.clockSource().getTimeNs(), label.getFlags(), resultBody, 0, bodyLength);
+  }
+
+  /**
+   * Like {@link #submit(long, DirectBuffer, int, int)}; see {@link GatewayClient#submitCancelOnly}.
+   */
+  public long submitCancelOnly(long stampNs, DirectBuffer payload, int offset, int length) {
+    checkCancelOnly(settings.isPublisher());
+    checkPayloadLength(length);
+    return submitRecord(stampNs, OrderRecord.CANCEL_ONLY_FLAG, payload, offset, length);
   }
 
   /** Submits a record whose {@code flags} and {@code length} are known to be valid. */
@@ -280,6 +290,12 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
 
   long getLingerNs() {
     return sender.getLingerNs();
+  }
+
+  static void checkCancelOnly(boolean isPublisher) {
+    if (isPublisher) {
+      throw new IllegalStateException("a publisher's result cannot be cancel-only");
+    }
   }
 
   static void checkResult(boolean isPublisher, int length) {

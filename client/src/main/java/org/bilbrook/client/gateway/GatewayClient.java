@@ -15,6 +15,7 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.transport.EventLoop;
@@ -145,13 +146,31 @@ public final class GatewayClient implements AutoCloseable {
 
   /** Like {@link #submit(byte[])}, for a part of a buffer. */
   public long submit(DirectBuffer payload, int offset, int length) throws GatewayException {
+    return stampAndEnqueue(0, payload, offset, length);
+  }
+
+  /**
+   * Like {@link #submit(byte[])}, and marks the order as one that only cancels others. It is then
+   * accepted from a firm that is suspended with {@code --allow-cancels}. The engine sees the mark,
+   * and must enforce it.
+   */
+  public long submitCancelOnly(byte[] payload) throws GatewayException {
+    EmbeddedGatewayClient.checkCancelOnly(isPublisher);
+    synchronized (submitLock) {
+      arrayView.wrap(payload);
+      return stampAndEnqueue(OrderRecord.CANCEL_ONLY_FLAG, arrayView, 0, payload.length);
+    }
+  }
+
+  private long stampAndEnqueue(int flags, DirectBuffer payload, int offset, int length)
+      throws GatewayException {
     synchronized (submitLock) {
       if (!canAcceptOrder(payload, offset, length)) {
         return BACKPRESSURE;
       }
       handoff.beginStamping();
       try {
-        return enqueueOrder(clockSource.getTimeNs(), 0, payload, offset, length);
+        return enqueueOrder(clockSource.getTimeNs(), flags, payload, offset, length);
       } finally {
         handoff.endStamping();
         network.wakeup();
@@ -182,9 +201,26 @@ public final class GatewayClient implements AutoCloseable {
    * order behind it waits too, and can be refused.
    */
   public long submitUnstamped(byte[] payload) throws GatewayException {
+    return submitUnstamped(payload, false);
+  }
+
+  /** Like {@link #submitUnstamped(byte[])}, with the mark of {@link #submitCancelOnly}. */
+  public long submitUnstamped(byte[] payload, boolean isCancelOnly) throws GatewayException {
+    EmbeddedGatewayClient.checkCancelOnly(isPublisher && isCancelOnly);
     synchronized (submitLock) {
       arrayView.wrap(payload);
-      return submit(NO_STAMP, arrayView, 0, payload.length);
+      if (!canAcceptOrder(arrayView, 0, payload.length)) {
+        return BACKPRESSURE;
+      }
+      long gatewaySequence =
+          enqueueOrder(
+              NO_STAMP,
+              isCancelOnly ? OrderRecord.CANCEL_ONLY_FLAG : 0,
+              arrayView,
+              0,
+              payload.length);
+      network.wakeup();
+      return gatewaySequence;
     }
   }
 

@@ -17,6 +17,7 @@ final class FeedHistory {
   /** The epoch in which the start was last located, or 0. */
   private long locatedEpoch;
 
+  private boolean hasStarted;
   private boolean hasPredecessor;
   private long nextBatchNumber = NOT_LOCATED;
   private long nextSequence;
@@ -27,7 +28,7 @@ final class FeedHistory {
 
   FeedHistory(String firm, ParticipantSettings settings, BatchDecryptor decryptor) {
     streams = new ResultStreams(firm, settings.topics(), decryptor);
-
+    hasStarted = settings.includesEvents() || settings.startPosition() != null;
     startSequence = settings.startSequence();
     nextSequence = startSequence;
     FeedPosition position = settings.startPosition();
@@ -109,6 +110,12 @@ final class FeedHistory {
     hash = batchHash;
     delivery.setBatch(
         batch, startSequence, batch.getModelVersion() == modelVersion ? model : null, epoch, hash);
+  }
+
+  /** Returns false for the batches without records that a client without events starts after. */
+  boolean hasStarted(BatchView batch, boolean isResultsOnly) {
+    hasStarted |= isResultsOnly || batch.getRecordCount() > 0;
+    return hasStarted;
   }
 
   void adoptModel(BatchView batch) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     asymmetric path
  * @param startPosition a saved position that the history must continue, or null
  * @param topics the feed has only these topics' results and the private ones; null for all records
+ * @param includesEvents whether the feed starts with the events that precede its first record
  */
 public record ParticipantSettings(
     long startSequence,
@@ -29,7 +30,8 @@ public record ParticipantSettings(
     Duration connectTimeout,
     ClockSource clockSource,
     @Nullable FeedPosition startPosition,
-    @Nullable List<String> topics) {
+    @Nullable List<String> topics,
+    boolean includesEvents) {
   /** Value of {@code startSequence} that skips all released batches. */
   public static final long LIVE_END = 0;
 
@@ -71,7 +73,7 @@ public record ParticipantSettings(
       Duration connectTimeout,
       ClockSource clockSource,
       @Nullable FeedPosition startPosition) {
-    this(startSequence, idleTimeout, connectTimeout, clockSource, startPosition, null);
+    this(startSequence, idleTimeout, connectTimeout, clockSource, startPosition, null, false);
   }
 
   /** Creates settings without a saved position. */
@@ -88,7 +90,7 @@ public record ParticipantSettings(
 
   public ParticipantSettings withStartSequence(long sequence) {
     return new ParticipantSettings(
-        sequence, idleTimeout, connectTimeout, clockSource, null, topics);
+        sequence, idleTimeout, connectTimeout, clockSource, null, topics, includesEvents);
   }
 
   /**
@@ -97,7 +99,13 @@ public record ParticipantSettings(
    */
   public ParticipantSettings withTopics(Collection<String> names) {
     return new ParticipantSettings(
-        startSequence, idleTimeout, connectTimeout, clockSource, startPosition, List.copyOf(names));
+        startSequence,
+        idleTimeout,
+        connectTimeout,
+        clockSource,
+        startPosition,
+        List.copyOf(names),
+        includesEvents);
   }
 
   /** Starts each topic at its latest complete snapshot, or without one at its first result. */
@@ -108,21 +116,33 @@ public record ParticipantSettings(
   /** Resumes after the batch whose {@link Delivery#getPosition} was saved. */
   public ParticipantSettings withStartPosition(FeedPosition position) {
     return new ParticipantSettings(
-        position.nextSequence(), idleTimeout, connectTimeout, clockSource, position, topics);
+        position.nextSequence(),
+        idleTimeout,
+        connectTimeout,
+        clockSource,
+        position,
+        topics,
+        includesEvents);
+  }
+
+  /** Starts with the market events before the first record, instead of with that record's batch. */
+  public ParticipantSettings withEvents() {
+    return new ParticipantSettings(
+        startSequence, idleTimeout, connectTimeout, clockSource, startPosition, topics, true);
   }
 
   public ParticipantSettings withIdleTimeout(Duration timeout) {
     return new ParticipantSettings(
-        startSequence, timeout, connectTimeout, clockSource, startPosition, topics);
+        startSequence, timeout, connectTimeout, clockSource, startPosition, topics, includesEvents);
   }
 
   public ParticipantSettings withConnectTimeout(Duration timeout) {
     return new ParticipantSettings(
-        startSequence, idleTimeout, timeout, clockSource, startPosition, topics);
+        startSequence, idleTimeout, timeout, clockSource, startPosition, topics, includesEvents);
   }
 
   public ParticipantSettings withClockSource(ClockSource source) {
     return new ParticipantSettings(
-        startSequence, idleTimeout, connectTimeout, source, startPosition, topics);
+        startSequence, idleTimeout, connectTimeout, source, startPosition, topics, includesEvents);
   }
 }

@@ -212,7 +212,11 @@ final class RelaySession {
     isLocating = streamBatchNumber == FeedHistory.NOT_LOCATED;
     if (isLocating) {
       sendControl(
-          decryptor.codec.startMessage(new LocateEncoder()).sequence(history.getNextSequence()));
+          decryptor
+              .codec
+              .startMessage(new LocateEncoder())
+              .sequence(history.getNextSequence())
+              .includesEvents((short) (context.settings().includesEvents() ? 1 : 0)));
     } else {
       var message = decryptor.codec.startMessage(new SubscribeEncoder());
       history.encodeSubscription(message);
@@ -297,7 +301,9 @@ final class RelaySession {
     delivery.setAttachedResults(key.results.getRecords());
     long nowNs = clock.nanoTime();
     delivery.setTiming(key, relayClock.measureLateness(key, spreadTargetNs, nowNs), nowNs);
-    context.observer().onBatch(delivery);
+    if (history.hasStarted(batch, isResultsOnly)) {
+      context.observer().onBatch(delivery);
+    }
   }
 
   /** Keeps TCP's acknowledgement out of the time between the next key and its delivery. */

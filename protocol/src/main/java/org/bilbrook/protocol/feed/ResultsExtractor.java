@@ -44,6 +44,7 @@ public final class ResultsExtractor {
   }
 
   private void startBatch(BatchView batch, int firstIndex, MutableDirectBuffer output) {
+    writer.copyEvents(batch);
     writer.startBatch(
         output,
         0,

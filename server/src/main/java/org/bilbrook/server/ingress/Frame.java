@@ -69,7 +69,7 @@ final class Frame {
           position += OrderRecord.getRecordLength(buffer, position)) {
         resultBody.wrapRecord(buffer, position);
       }
-    } else if (flags != 0) {
+    } else if ((flags & ~OrderRecord.CANCEL_ONLY_FLAG) != 0) {
       throw new FormatException("a payloadLength has the unknown flags 0x%x".formatted(flags));
     }
   }

@@ -35,6 +35,7 @@ final class OrderAdmission {
   private long backlogStartNs;
   private long handoverBoundNs;
   private long frameFloorNs;
+  private boolean isLimitedToCancels;
 
   /** In an overload, a heavy sender's frames can be late because this worker read them slowly. */
   private boolean isHeavySender;
@@ -73,13 +74,16 @@ final class OrderAdmission {
       deferRefusals(session, frame.orderCount, RefusalReason.OVERLOADED);
       return;
     }
-    if (session.rangeCheck.isPending(marketClock) && !session.firm.isSuspended()) {
+    isLimitedToCancels = session.firm.isSuspended();
+    boolean isBlocked =
+        isLimitedToCancels && (frame.flags == 0 || !session.firm.access().allowsCancels());
+    if (session.rangeCheck.isPending(marketClock) && !isBlocked) {
       // If this node's clock has jumped, the session ends first and the gateway resends the orders.
       deferRefusals(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
       return;
     }
     appendDeferredRefusals(session);
-    if (session.firm.isSuspended()) {
+    if (isBlocked) {
       refuseOrders(session, frame.orderCount, RefusalReason.SUSPENDED);
       return;
     }
@@ -118,6 +122,7 @@ final class OrderAdmission {
     int permittedCount =
         session.limits.admitOrders(frame.orderCount, countExpiredOrders(frame), nowNs);
     if (permittedCount == frame.orderCount
+        && !isLimitedToCancels
         && findRefusalReason(frame.minTimeOffsetNs) == null
         && findRefusalReason(frame.maxTimeOffsetNs) == null) {
       acceptOrders(
@@ -195,6 +200,12 @@ final class OrderAdmission {
     refuseOrders(session, count, session.deferredRefusalReason);
   }
 
+  private @Nullable RefusalReason findRefusalReason(DirectBuffer records, int offset) {
+    return isLimitedToCancels && OrderRecord.getFlags(records, offset) == 0
+        ? RefusalReason.SUSPENDED
+        : findRefusalReason(OrderRecord.getTimeOffsetNs(records, offset));
+  }
+
   private @Nullable RefusalReason findRefusalReason(int timeOffsetNs) {
     long timeNs = baseTimeNs + timeOffsetNs;
     if (timeNs < earliestTimeNs) {
@@ -226,10 +237,10 @@ final class OrderAdmission {
       int firstIndex = index;
       int minOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
       int maxOffsetNs = minOffsetNs;
-      RefusalReason reason = findRefusalReason(minOffsetNs);
+      RefusalReason reason = findRefusalReason(buffer, position);
       for (; index < orderCount; index++) {
         int timeOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
-        if (findRefusalReason(timeOffsetNs) != reason) {
+        if (findRefusalReason(buffer, position) != reason) {
           break;
         }
         minOffsetNs = Math.min(minOffsetNs, timeOffsetNs);
@@ -244,7 +255,10 @@ final class OrderAdmission {
         refuseOrders(session, count, reason);
       }
     }
-    refuseOrders(session, orderCount - index, RefusalReason.WINDOW_CLOSED);
+    refuseOrders(
+        session,
+        orderCount - index,
+        isLimitedToCancels ? RefusalReason.SUSPENDED : RefusalReason.WINDOW_CLOSED);
   }
 
   private void acceptOrders(

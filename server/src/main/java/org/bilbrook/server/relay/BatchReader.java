@@ -30,6 +30,7 @@ final class BatchReader {
   private @Nullable FetchResult failure;
   private DirectBuffer topics = ResultList.NO_RECORDS;
   private @Nullable TopicStarts topicStarts;
+  private boolean includesEvents;
   private long awaitedBatchNumber = -1;
   private long waitStartNs;
   private long retryTimeNs;
@@ -52,6 +53,11 @@ final class BatchReader {
       pollFetch(batchNumber, 0, nowNs);
     }
     return entry;
+  }
+
+  /** Makes {@link #locateSequence} return the first batch after the previous record. */
+  void setIncludesEvents(boolean value) {
+    includesEvents = value;
   }
 
   /** Returns the batch that holds {@code sequence}, or 0 until it is known or after a failure. */
@@ -116,6 +122,7 @@ final class BatchReader {
       if (nowNs - retryTimeNs >= 0) {
         fetch = new Fetch(spool, batchNumber, sequence);
         fetch.topics = sequence == FeedCodec.LATEST_SNAPSHOTS ? topics : ResultList.NO_RECORDS;
+        fetch.includesEvents = includesEvents;
         fetcher.submitFetch(fetch);
       }
       return 0;

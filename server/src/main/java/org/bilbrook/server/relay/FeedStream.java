@@ -85,6 +85,7 @@ final class FeedStream {
     }
     startSequence = message.sequence();
     startBatchNumber = 0;
+    reader.setIncludesEvents(message.includesEvents() != 0);
     state = State.LOCATING;
   }
 

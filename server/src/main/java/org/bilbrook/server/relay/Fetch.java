@@ -60,6 +60,7 @@ final class Fetch {
   /** Their starts. The worker may use them once {@link #result} is set. */
   @Nullable TopicStarts topicStarts;
 
+  boolean includesEvents;
   boolean canChangeReference = true;
 
   volatile @Nullable FetchResult result;

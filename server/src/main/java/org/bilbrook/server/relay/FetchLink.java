@@ -101,6 +101,7 @@ final class FetchLink implements ConnectionHandler {
         .releasedBatchNumber(request.reference.batchNumber())
         .releasedHash(request.reference.hash())
         .releasedTerm(request.leaderTerm)
+        .includesEvents((short) (request.includesEvents ? 1 : 0))
         .isGap((short) (request.isGap ? 1 : 0));
     codec.appendBody(message, request.topics);
     codec.sendMessage(link::send, message);

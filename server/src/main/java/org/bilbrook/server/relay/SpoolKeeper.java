@@ -93,7 +93,8 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
   }
 
   @Override
-  public FetchResult locateSequence(long sequence, long lastBatchNumber, long releasedTerm) {
+  public FetchResult locateSequence(
+      long sequence, long lastBatchNumber, long releasedTerm, boolean includesEvents) {
     return FetchResult.createFailure(Status.UNAVAILABLE, "only replicas locate sequence numbers");
   }
 }

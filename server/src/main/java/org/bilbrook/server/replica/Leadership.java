@@ -68,6 +68,7 @@ final class Leadership {
   private final ProposalTracker proposals;
   private final DocumentChanger documents;
   private final HaltSwitch halt;
+  private final EventWriter events;
   private final TopologyLog topology;
   private final ReplicatedState state;
   private final SequencerCounters counters;
@@ -122,6 +123,8 @@ final class Leadership {
             services.orderingExecutor(),
             new ResultLabeler(
                 state.getStreams().copyTable(), state::resolveRecipient, services.random()));
+    events = new EventWriter(state, halt, services.marketClock());
+    merger.setEventSource(events);
     state.getSplitTieSeed().ifPresent(merger::continueSplitTie);
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
@@ -248,6 +251,7 @@ final class Leadership {
     lastTickNs = nowNs;
     // Refusals, and orders that no longer wait for any source, need no new slot to be decided.
     isMergeDue = true;
+    events.setLogConfirmed(isLogConfirmed);
     long elapsedNs = timeoutClock.advanceTo(nowNs, MAX_TICK_DURATION_NS);
     if (canPropose()) {
       sources.evictStalledSources(

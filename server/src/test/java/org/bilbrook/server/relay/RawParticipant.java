@@ -105,7 +105,8 @@ final class RawParticipant {
 
     Link locateSequence(long sequence) {
       codec.sendMessage(
-          connection::send, codec.startMessage(new LocateEncoder()).sequence(sequence));
+          connection::send,
+          codec.startMessage(new LocateEncoder()).sequence(sequence).includesEvents((short) 0));
       return this;
     }
 

@@ -20,6 +20,7 @@ import org.bilbrook.checker.PromiseChecker;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.protocol.RefusalReason;
 
 /**
@@ -48,6 +49,7 @@ final class FeedChecker {
 
   private final List<Violation> violations = new ArrayList<>();
   private long lastAcknowledgedSequence;
+  private boolean isHaltAnnounced;
   private long lastSequence;
   private long lastDegradationTimeNs;
 
@@ -102,6 +104,7 @@ final class FeedChecker {
     view.getBuffer().getBytes(view.getOffset(), content);
     if (batchNumber > committedBatches.size()) {
       committedBatches.add(content);
+      checkEvents(view);
       lastSequence = view.getNextSequence() - 1;
     } else if (!Arrays.equals(content, committedBatches.get((int) batchNumber - 1))) {
       reportViolation(Violation.Kind.COMMITTED_ENTRY_CHANGED, "batch " + batchNumber);
@@ -180,6 +183,23 @@ final class FeedChecker {
           .forEach((key, examples) -> violations.add(new Violation(key, examples.getFirst())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Halts and resumptions alternate, and no order lies between them. */
+  private void checkEvents(BatchView view) {
+    for (MarketEvent event : view.decodeEvents()) {
+      boolean isHalt = event.kind() == MarketEvent.Kind.HALT;
+      if (isHalt || event.kind() == MarketEvent.Kind.RESUME) {
+        if (isHalt == isHaltAnnounced) {
+          reportViolation(Violation.Kind.WRONG_EVENT, event + " is repeated");
+        }
+        isHaltAnnounced = isHalt;
+      }
+    }
+    if (isHaltAnnounced && view.getOrderCount() > 0) {
+      reportViolation(
+          Violation.Kind.WRONG_EVENT, "batch " + view.getBatchNumber() + " has orders in a halt");
     }
   }
 

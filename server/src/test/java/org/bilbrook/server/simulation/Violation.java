@@ -8,6 +8,7 @@ record Violation(String key, String detail) {
     DELIVERED_BEFORE_COMMIT,
     COMMITTED_ENTRY_CHANGED,
     WRONG_FEED,
+    WRONG_EVENT,
     WRONG_RESULT,
     RESULT_LEAKED,
     RESULT_MISSING,

@@ -119,7 +119,9 @@ final class KeySession implements ConnectionHandler {
         data::send, codec.startMessage(new AttachEncoder()).putTicket(ticket, 0, ticket.length));
     long batchNumber = firstBatchNumber.getAsLong();
     if (batchNumber == LIVE_END) {
-      codec.sendMessage(control::send, codec.startMessage(new LocateEncoder()).sequence(0));
+      codec.sendMessage(
+          control::send,
+          codec.startMessage(new LocateEncoder()).sequence(0).includesEvents((short) 0));
     } else {
       subscribeAt(batchNumber);
     }

@@ -49,7 +49,7 @@ public record Firm(
         gatewayIds,
         NO_ZONE,
         FirmLimits.NONE,
-        new FirmAccess(tokenHash, "", 0, "", false, false));
+        new FirmAccess(tokenHash, "", 0, "", false, false, false));
   }
 
   public boolean hasRole(FirmRole role) {

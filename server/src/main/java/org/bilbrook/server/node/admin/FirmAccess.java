@@ -8,6 +8,7 @@ package org.bilbrook.server.node.admin;
  * @param overlapEndMs Unix time at which {@code previousTokenHash} expires
  * @param readOnlyTokenHash hash of a token that permits only the firm's feed, or empty
  * @param isSuspended whether the firm's orders are refused; it keeps its token and its feed
+ * @param allowsCancels whether its cancel-only orders are accepted although it is suspended
  * @param isRevoked whether the firm's logons are refused
  */
 public record FirmAccess(
@@ -16,6 +17,7 @@ public record FirmAccess(
     long overlapEndMs,
     String readOnlyTokenHash,
     boolean isSuspended,
+    boolean allowsCancels,
     boolean isRevoked) {
   /** Returns whether the token before the last rotation is still accepted at {@code unixTimeMs}. */
   public boolean hasOverlap(long unixTimeMs) {
@@ -24,27 +26,51 @@ public record FirmAccess(
 
   public FirmAccess withSuspended(boolean value) {
     return new FirmAccess(
-        tokenHash, previousTokenHash, overlapEndMs, readOnlyTokenHash, value, isRevoked);
+        tokenHash, previousTokenHash, overlapEndMs, readOnlyTokenHash, value, false, isRevoked);
   }
 
   public FirmAccess withRevoked(boolean value) {
     return new FirmAccess(
-        tokenHash, previousTokenHash, overlapEndMs, readOnlyTokenHash, isSuspended, value);
+        tokenHash,
+        previousTokenHash,
+        overlapEndMs,
+        readOnlyTokenHash,
+        isSuspended,
+        allowsCancels,
+        value);
   }
 
   /** Returns a copy in which {@code newTokenHash} replaces the current and the previous token. */
   FirmAccess withSingleToken(String newTokenHash) {
-    return new FirmAccess(newTokenHash, "", 0, readOnlyTokenHash, isSuspended, isRevoked);
+    return new FirmAccess(
+        newTokenHash, "", 0, readOnlyTokenHash, isSuspended, allowsCancels, isRevoked);
   }
 
   /** Returns a copy in which the current token stays valid until {@code newOverlapEndMs}. */
   FirmAccess withOverlappingToken(String newTokenHash, long newOverlapEndMs) {
     return new FirmAccess(
-        newTokenHash, tokenHash, newOverlapEndMs, readOnlyTokenHash, isSuspended, isRevoked);
+        newTokenHash,
+        tokenHash,
+        newOverlapEndMs,
+        readOnlyTokenHash,
+        isSuspended,
+        allowsCancels,
+        isRevoked);
   }
 
   FirmAccess withReadOnlyToken(String newTokenHash) {
     return new FirmAccess(
-        tokenHash, previousTokenHash, overlapEndMs, newTokenHash, isSuspended, isRevoked);
+        tokenHash,
+        previousTokenHash,
+        overlapEndMs,
+        newTokenHash,
+        isSuspended,
+        allowsCancels,
+        isRevoked);
+  }
+
+  FirmAccess withSuspensionExceptCancels() {
+    return new FirmAccess(
+        tokenHash, previousTokenHash, overlapEndMs, readOnlyTokenHash, true, true, isRevoked);
   }
 }

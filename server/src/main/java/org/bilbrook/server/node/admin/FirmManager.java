@@ -107,6 +107,15 @@ public final class FirmManager {
     updateFirm(name, RegistryEditor::suspendFirm);
   }
 
+  /** Like {@link #suspendFirm}, but its cancel-only orders are still accepted. */
+  public void suspendFirmExceptCancels(String name) throws IOException {
+    updateFirm(
+        name,
+        firm ->
+            RegistryEditor.suspendFirm(firm)
+                .withAccess(firm.access().withSuspensionExceptCancels()));
+  }
+
   /** Undoes {@link #suspendFirm}. */
   public void reinstateFirm(String name) throws IOException {
     updateFirm(name, RegistryEditor::reinstateFirm);

@@ -40,6 +40,7 @@ public final class RegistryCodec {
           .roles((short) firm.roles().stream().mapToInt(role -> 1 << ROLE_BITS.indexOf(role)).sum())
           .isRevoked((short) (firm.isRevoked() ? 1 : 0))
           .isSuspended((short) (firm.isSuspended() ? 1 : 0))
+          .allowsCancels((short) (firm.access().allowsCancels() ? 1 : 0))
           .cancelsOnDisconnect((short) (firm.limits().cancelsOnDisconnect() ? 1 : 0))
           .maxUplinkDelayNs(firm.limits().maxUplinkDelayNs())
           .overlapEndMs(firm.access().overlapEndMs());
@@ -109,6 +110,7 @@ public final class RegistryCodec {
             isVersion1 ? 0 : entry.overlapEndMs(),
             entry.readOnlyTokenHash(),
             !isVersion1 && entry.isSuspended() != 0,
+            entry.allowsCancels() == 1,
             entry.isRevoked() != 0);
     return new Firm(firmId, name, roles, gatewayIds, zone, limits, access);
   }

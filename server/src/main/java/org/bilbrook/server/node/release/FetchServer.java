@@ -36,9 +36,12 @@ public final class FetchServer implements Agent {
     /**
      * Finds the batch of {@code sequence}, as if the log ended with {@code lastBatchNumber}.
      *
+     * @param includesEvents finds the first batch after the previous record instead, if that is
+     *     earlier
      * @param releasedTerm the term of the leader that has reported {@code lastBatchNumber}
      */
-    FetchResult locateSequence(long sequence, long lastBatchNumber, long releasedTerm);
+    FetchResult locateSequence(
+        long sequence, long lastBatchNumber, long releasedTerm, boolean includesEvents);
 
     /** Returns where {@code topics} start, or null if this source cannot tell. */
     default @Nullable TopicStarts locateTopics(DirectBuffer topics, long releasedBatchNumber) {
@@ -129,6 +132,7 @@ public final class FetchServer implements Agent {
     private long sequence;
     private long releasedTerm;
     private ReleasePosition released = ReleasePosition.UNKNOWN;
+    private boolean includesEvents;
     private int replyLength;
     private DirectBuffer topics = ResultList.NO_RECORDS;
 
@@ -150,6 +154,7 @@ public final class FetchServer implements Agent {
       sequence = request.sequence();
       released = new ReleasePosition(request.releasedBatchNumber(), request.releasedHash());
       releasedTerm = request.releasedTerm();
+      includesEvents = request.includesEvents() != 0;
       replyLength = 0;
       topics = codec.copyBody();
       (request.isGap() != 0 ? gapRequesters : historyRequesters).addLast(this);
@@ -168,7 +173,7 @@ public final class FetchServer implements Agent {
         endRequest(
             sequence == FeedCodec.LATEST_SNAPSHOTS
                 ? sendTopicStarts()
-                : source.locateSequence(sequence, lastBatchNumber, releasedTerm));
+                : source.locateSequence(sequence, lastBatchNumber, releasedTerm, includesEvents));
       }
       int turnEndLength = replyLength + MAX_QUEUED_BYTES;
       long turnEndTimeNs = node.getMonotonicTimeNs() + MAX_TURN_DURATION_NS;

@@ -51,6 +51,9 @@ final class BatchAssembler {
   private final int[] lineOffsets =
       new int[RUNS_PER_PREFETCH * (MAX_PREFETCH_LENGTH / CACHE_LINE_LENGTH + 1)];
 
+  /** The union of the taken records' flags. */
+  private int flags;
+
   /** Keeps the compiler from removing the prefetching loads. */
   private int prefetchSum;
 
@@ -69,6 +72,7 @@ final class BatchAssembler {
 
   /** Moves each gateway's head records into its slots, once every group is started. */
   void takeRecords(RunBuffer runs, int recordCount) {
+    flags = 0;
     for (int runIndex = 0, takenCount = 0; takenCount < recordCount; ) {
       int selectedCount = 0;
       while (selectedCount < RUNS_PER_PREFETCH && takenCount < recordCount) {
@@ -118,14 +122,17 @@ final class BatchAssembler {
     long baseStampNs = run.baseStampNs;
     int firstOffset = runs.getRecordOffset(run);
     int offset = firstOffset;
+    int runFlags = 0;
     for (int slot = firstSlot; slot < firstSlot + count; slot++) {
       int payloadLength = OrderRecord.getPayloadLength(records, offset);
+      runFlags |= OrderRecord.getFlags(records, offset);
       stampsNs[slot] = baseStampNs + OrderRecord.getTimeOffsetNs(records, offset);
       offset += OrderRecord.HEADER_LENGTH;
       payloadLocations[slot] = (long) offset << Integer.SIZE | payloadLength;
       offset += payloadLength;
     }
     run.recordPosition += offset - firstOffset;
+    flags |= runFlags;
     run.queuedCount -= count;
   }
 
@@ -140,6 +147,20 @@ final class BatchAssembler {
       stampOffsetsNs[batchIndex] = stampsNs[slot] - correctedTimeNs;
       batch.addRecordHeader(
           gatewayId, correctedTimeNs, declaredBoundsNs[gatewayId], (int) payloadLocations[slot]);
+    }
+  }
+
+  /** Returns whether a taken record may be a cancel-only order. */
+  boolean hasMarks() {
+    return (flags & OrderRecord.CANCEL_ONLY_FLAG) != 0;
+  }
+
+  void writeMarks(BatchWriter batch, DirectBuffer records, int orderCount) {
+    for (int batchIndex = 0; batchIndex < orderCount; batchIndex++) {
+      int payloadOffset = (int) (payloadLocations[slots[batchIndex]] >>> Integer.SIZE);
+      if (OrderRecord.getFlags(records, payloadOffset - OrderRecord.HEADER_LENGTH) != 0) {
+        batch.markCancelOnly(batchIndex);
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayQueue;
 import org.bilbrook.core.ordering.BatchOrderer;
@@ -27,6 +28,18 @@ import org.bilbrook.server.replica.state.ControlWriter;
  * allocates nothing per order.
  */
 public final class OrderMerger {
+  /** Supplies the market events that precede a batch's records. */
+  @FunctionalInterface
+  public interface EventSource {
+    /**
+     * Writes the events at offset 0, and returns their length. Any event makes a batch.
+     *
+     * @param hasOrders whether an accepted order is in this batch or waits for a later one
+     */
+    int writeEvents(
+        MutableDirectBuffer buffer, long baseTimeNs, boolean hasRecords, boolean hasOrders);
+  }
+
   private static final byte[] NO_MODEL = new byte[0];
   private static final int MAX_RESULT_COUNT = 4096;
   private static final int MAX_SESSION_END_COUNT = 256;
@@ -60,6 +73,8 @@ public final class OrderMerger {
   private final BatchWriter batch = new BatchWriter();
   private final ResultLabeler labeler;
   private final PendingTimes times;
+  private final ExpandableArrayBuffer events = new ExpandableArrayBuffer();
+  private EventSource eventSource = (_, _, _, _) -> 0;
   private PreparedModel model;
   private byte[] unpublishedModel = NO_MODEL;
   private long modelVersion;
@@ -90,6 +105,10 @@ public final class OrderMerger {
     Arrays.setAll(queues, id -> new GatewayQueue(id, committedGatewaySequences.applyAsLong(id)));
     this.model = model.prepared();
     setModel(model);
+  }
+
+  public void setEventSource(EventSource source) {
+    eventSource = source;
   }
 
   /** Orders the rest of the tie at the horizon by the seed that an earlier leader drew for it. */
@@ -316,33 +335,46 @@ public final class OrderMerger {
     recordCount = orderCount + resultCount;
     sessionEndCount = endedGatewayIds.size();
     labelResults(resultCount, firstSequence + orderCount, batchNumber);
-    if (recordCount + sessionEndCount == 0) {
+    long baseTimeNs = times.getBaseTimeNs();
+    boolean hasRecords = recordCount + sessionEndCount > 0;
+    int eventsLength =
+        eventSource.writeEvents(events, baseTimeNs, hasRecords, orderCount > 0 || hasOrders());
+    if (!hasRecords && eventsLength == 0) {
       return 0;
     }
-    if (unpublishedModel.length > 0) {
+    batch.setEvents(events, 0, eventsLength);
+    // An idle market would otherwise log a model with each time event.
+    byte[] carriedModel = hasRecords || modelVersion == 0 ? unpublishedModel : NO_MODEL;
+    if (carriedModel.length > 0) {
       modelVersion = batchNumber;
+      unpublishedModel = NO_MODEL;
     }
-    long baseTimeNs = times.getBaseTimeNs();
     long tieSeed = times.drawTieSeed();
+    long[] keys = times.getSelectedKeys();
+    countRecords(keys);
+    orderer.startOrdering(keys, orderCount, model, baseTimeNs, tieSeed);
+    startGroups();
+    assembler.takeRecords(runs, recordCount);
+    boolean hasMarks = orderCount > 0 && assembler.hasMarks();
+    if (hasMarks) {
+      batch.reserveMarks();
+    }
     batch.startBatch(
         buffer,
         offset,
         batchNumber,
         firstSequence,
         modelVersion,
-        unpublishedModel,
+        carriedModel,
         baseTimeNs,
         tieSeed,
         orderCount,
         resultCount + sessionEndCount);
-    unpublishedModel = NO_MODEL;
-    long[] keys = times.getSelectedKeys();
-    countRecords(keys);
-    orderer.startOrdering(keys, orderCount, model, baseTimeNs, tieSeed);
-    startGroups();
-    assembler.takeRecords(runs, recordCount);
     orderer.awaitKeys();
     assembler.writeOrderHeaders(batch, keys, orderCount, baseTimeNs, penaltiesNs);
+    if (hasMarks) {
+      assembler.writeMarks(batch, runs.getRecords(), orderCount);
+    }
     for (int index = orderCount; index < recordCount; index++) {
       assembler.writeResultHeader(
           batch,

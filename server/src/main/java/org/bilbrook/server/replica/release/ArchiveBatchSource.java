@@ -116,8 +116,16 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   }
 
   @Override
-  public FetchResult locateSequence(long sequence, long lastBatchNumber, long releasedTerm) {
-    FetchResult result = runSearch(() -> searchSequence(sequence, lastBatchNumber));
+  public FetchResult locateSequence(
+      long sequence, long lastBatchNumber, long releasedTerm, boolean includesEvents) {
+    FetchResult result =
+        runSearch(
+            () -> {
+              FetchResult found = searchSequence(sequence, lastBatchNumber);
+              return includesEvents && found.status() == Status.OK
+                  ? searchEvents(sequence, found)
+                  : found;
+            });
     return result.status() == Status.BEYOND_END && term.getAsLong() > releasedTerm
         ? FetchResult.createFailure(Status.UNAVAILABLE, "term " + releasedTerm + " has ended")
         : result;
@@ -180,6 +188,21 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     } catch (CorruptLogException | UncheckedIOException e) {
       return FetchResult.createFailure(Status.UNAVAILABLE, "this replica cannot read its log");
     }
+  }
+
+  /** Returns the first retained batch that ends after the record before {@code sequence}. */
+  private FetchResult searchEvents(long sequence, FetchResult found) {
+    EntryView previous = archive.readBatchWithSequence(sequence - 1);
+    if (previous != null) {
+      return previous.getNextSequence() == sequence
+          ? FetchResult.createSuccess(previous.getBatchNumber() + 1)
+          : found;
+    }
+    EntryView first = archive.isBackfilling() ? null : archive.readFirstEntry();
+    return first == null || first.getFirstSequence() != sequence
+        ? FetchResult.createFailure(
+            Status.UNAVAILABLE, "this replica lacks the events before sequence number " + sequence)
+        : FetchResult.createSuccess(Math.min(first.getBatchNumber(), found.nextBatchNumber()));
   }
 
   private FetchResult searchSequence(long sequence, long lastBatchNumber) {

@@ -2,12 +2,16 @@ package org.bilbrook.server.replica.state;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockHistory;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.MarketEvent;
+import org.bilbrook.protocol.sbe.control.AnnouncedStateRecordEncoder;
 import org.bilbrook.protocol.sbe.control.ClockHistoryRecordEncoder;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordEncoder;
 import org.bilbrook.protocol.sbe.control.ConfirmationRecordEncoder;
@@ -117,6 +121,16 @@ public final class ControlWriter {
           new PrivateResultsRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
       finishRecord(encoder.putResults(records, 0, records.capacity()).limit());
     }
+  }
+
+  void writeAnnouncedState(List<MarketEvent> events) {
+    var content = new UnsafeBuffer(new byte[events.size() * MarketEvent.ENCODED_LENGTH]);
+    for (int index = 0; index < events.size(); index++) {
+      events.get(index).encode(content, index * MarketEvent.ENCODED_LENGTH);
+    }
+    var encoder =
+        new AnnouncedStateRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
+    finishRecord(encoder.putEvents(content, 0, content.capacity()).limit());
   }
 
   void writeStream(Consumer<StreamRecordEncoder> fieldWriter) {

@@ -16,8 +16,10 @@ import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
+import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.ResultLabel;
+import org.bilbrook.protocol.sbe.control.AnnouncedStateRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ClockHistoryRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ConfigurationRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ConfirmationRecordDecoder;
@@ -68,6 +70,7 @@ public final class ReplicatedState {
   private final ClockHistory[] clockHistories = new ClockHistory[Limits.MAX_GATEWAY_COUNT];
   private final OutcomeStore outcomes = new OutcomeStore();
   private final StreamTable streams = new StreamTable();
+  private final AnnouncedState announcedState = new AnnouncedState();
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
   private final Map<String, String> firmsByGatewayAlias = new HashMap<>();
@@ -145,6 +148,7 @@ public final class ReplicatedState {
       }
     }
     streams.writeStreams(control);
+    control.writeAnnouncedState(announcedState.listEvents());
     control.writeHalt(isHalted);
     control.writeFeedHalt(isFeedHalted);
     control.writeTradingDecision(tradingDecision);
@@ -209,6 +213,7 @@ public final class ReplicatedState {
     }
     historyHash = batch.computeHash();
     modelVersion = batch.getModelVersion();
+    batch.decodeEvents().forEach(announcedState::applyEvent);
     if (batch.getOrderCount() > 0) {
       lastBaseTimeNs = batch.getBaseTimeNs();
       lastTieSeed = batch.getTieSeed();
@@ -311,6 +316,10 @@ public final class ReplicatedState {
     return registry.findFirm(recipient) == null ? firmsByGatewayAlias.get(recipient) : recipient;
   }
 
+  public AnnouncedState getAnnouncedState() {
+    return announcedState;
+  }
+
   public FirmRegistry getRegistry() {
     return registry;
   }
@@ -354,6 +363,13 @@ public final class ReplicatedState {
       case ConfirmationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfirmationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         outcomes.confirmOutcomes(decoder.gatewayId(), decoder.confirmedGatewaySequence());
+      }
+      case AnnouncedStateRecordDecoder.TEMPLATE_ID -> {
+        var events = new UnsafeBuffer();
+        new AnnouncedStateRecordDecoder()
+            .wrapAndApplyHeader(buffer, offset, header)
+            .wrapEvents(events);
+        MarketEvent.decodeEvents(events, 0, events.capacity()).forEach(announcedState::applyEvent);
       }
       case StreamRecordDecoder.TEMPLATE_ID ->
           streams.restoreStream(

@@ -1,0 +1,43 @@
+package org.bilbrook.server.replica;
+
+import org.agrona.MutableDirectBuffer;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.replica.merge.OrderMerger;
+import org.bilbrook.server.replica.state.AnnouncedState;
+import org.bilbrook.server.replica.state.HaltCause;
+import org.bilbrook.server.replica.state.ReplicatedState;
+
+/** Decides the market events of a leadership's batches. */
+final class EventWriter implements OrderMerger.EventSource {
+  private final ReplicatedState state;
+  private final AnnouncedState announced;
+  private final HaltSwitch halt;
+  private final MarketClock clock;
+  private boolean isLogConfirmed;
+
+  EventWriter(ReplicatedState state, HaltSwitch halt, MarketClock clock) {
+    this.state = state;
+    this.halt = halt;
+    this.clock = clock;
+    announced = state.getAnnouncedState().copyState();
+  }
+
+  /** While the log may be rolled back, a batch of events could take the number of a lost one. */
+  void setLogConfirmed(boolean isConfirmed) {
+    isLogConfirmed = isConfirmed;
+  }
+
+  @Override
+  public int writeEvents(
+      MutableDirectBuffer buffer, long baseTimeNs, boolean hasRecords, boolean hasOrders) {
+    HaltCause cause = halt.findCause();
+    if (!hasRecords && (!isLogConfirmed || cause == HaltCause.RESTORE || baseTimeNs == 0)) {
+      return 0;
+    }
+    return announced.writeChanges(
+        buffer,
+        baseTimeNs + clock.getUtcOffsetNs(),
+        cause != null && !hasOrders,
+        state.getRegistry());
+  }
+}
