@@ -34,6 +34,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [A sequence limit replaces the confirmation timeout](confirmation-limit.md)
 - [How often gateways send frames](frame-interval.md)
 - [Frames as datagrams](datagram-frames.md)
+- [What a frame costs, and what shortens the window](frame-cost.md)
 - [When a slot closes](window-closing.md)
 - [Where orders are sorted and where the model is applied](merge-at-leader.md)
 - [Making the leader's merge keep up](merge-layout.md)

@@ -25,7 +25,7 @@ public final class TestCertificates {
     return TlsMaterial.fromPem(caPem);
   }
 
-  TlsMaterial createMaterial(String name) {
+  public TlsMaterial createMaterial(String name) {
     return createMaterial(name, this);
   }
 

@@ -227,9 +227,10 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
     }
     try {
       if (datagramChannel == null) {
-        datagramChannel = DatagramChannel.open();
+        var address = (InetSocketAddress) channel.getRemoteAddress();
+        datagramChannel = NioNetwork.openDatagramChannel(address);
         datagramChannel.configureBlocking(false);
-        datagramChannel.connect(channel.getRemoteAddress());
+        datagramChannel.connect(address);
       }
       if (timestamps != null) {
         timestamps.prepareDatagram(datagramChannel);

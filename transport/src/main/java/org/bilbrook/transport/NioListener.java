@@ -71,7 +71,7 @@ final class NioListener implements Listener {
   @Override
   public boolean receiveDatagrams(DatagramHandler handler) {
     try {
-      datagramChannel = DatagramChannel.open();
+      datagramChannel = NioNetwork.openDatagramChannel(localAddress);
       datagramChannel.setOption(StandardSocketOptions.SO_RCVBUF, DATAGRAM_BUFFER_LENGTH);
       network.registerDatagramChannel(datagramChannel.bind(localAddress), handler);
       return true;

@@ -2,7 +2,9 @@ package org.bilbrook.transport;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Inet4Address;
 import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
@@ -225,6 +227,16 @@ public final class NioNetwork implements Network {
 
   SelectionKey register(SelectableChannel channel) throws IOException {
     return channel.configureBlocking(false).register(selector, 0);
+  }
+
+  /**
+   * Opens an IPv4 socket for an IPv4 address. The JDK's default is an IPv6 socket, for which Linux
+   * looks up the route of each IPv4 datagram. See journal/frame-cost.md.
+   */
+  static DatagramChannel openDatagramChannel(InetSocketAddress address) throws IOException {
+    return address.getAddress() instanceof Inet4Address
+        ? DatagramChannel.open(StandardProtocolFamily.INET)
+        : DatagramChannel.open();
   }
 
   void registerDatagramChannel(DatagramChannel channel, DatagramHandler handler)
