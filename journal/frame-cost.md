@@ -38,3 +38,29 @@ The earlier figure of 13 µs for a frame included its share of the replies. They
 | Clock estimation after the slot closes | Not built. It is 6% of the worker, and the orders of a frame need its result | Rejected; we had guessed that it was large |
 | Fewer replies | Not built. They already accumulate 10 ms of outcomes, and each carries half of a clock probe | Rejected |
 | Replies as datagrams | Not built. We estimate 15% of both ends. Outcomes would need a second repair path | Open |
+
+## Aligned frames
+
+With random phases, every slot waits a whole interval for its last watermark. If all gateways send just after one boundary, a slot waits for the
+next boundary and the burst. `Status` gives the phase on the gateway's own monotonic clock, computed from its last watermark, so no network
+jitter enters it. The probes stay in these frames, because kernel timestamps exclude the queue at the worker; separate probes would double the messages.
+
+Window p50 / p99 in ms, in the last two of 11 to 14 virtual seconds, one run each:
+
+| Gateways' CPU | Interval | Random phases | Aligned, replies at once | Aligned, replies after the burst |
+|---|---|---|---|---|
+| Eight cores, prototype | 2 ms | 2.8 / 4.9; 2.5 / 2.8 | 1.8 / 2.9; 1.8 / 2.9 | 1.7 / 2.5; 1.7 / 2.6 |
+| Eight cores | 2 ms | 2.5 / 2.8; 2.5 / 4.1 | | **1.8 / 3.0; 1.8 / 2.9** |
+| One core, 90% busy | 2.5 ms | 3.1 / 4.0; 3.2 / 5.1 | | 3.0 / 5.0; 3.0 / 5.2 |
+| One saturated core, prototype | 2 ms | **2.6 / 4.8; 2.6 / 3.4** | 2.7 / 4.4; 3.1 / 4.5 | 2.7 / 4.9; 3.9 / 5.3 |
+
+On eight cores the worker was also 52 to 74% busy instead of 78 to 93%, because it reads a burst in few system calls. On one core the burst
+lasts most of the interval, and the gain is gone. The load generator runs 100 gateways on each thread, so `aligned_frames` is off by default.
+Accuracy with it, and a market between real hosts, were not measured.
+
+## The probe rate under load
+
+A limit of 10 ms on the intervals of frames and replies keeps 100 probes a second, but `CpuShortageTest.excessLoadKeepsGoodput` then reaches 72% of
+its best goodput, where 90% is required. We had guessed that shorter runs slowed the leader. The timeline shows otherwise: the workers, with 300 gateways each,
+are saturated, and the leader uses under half of its CPU. With frames every 10 ms and replies every 20 ms the test passes. So separate probe messages would not
+help, and a steady rate in both directions needs cheaper replies or more workers.

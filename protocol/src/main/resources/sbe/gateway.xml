@@ -79,6 +79,7 @@
     <field name="lostDatagramCount" id="22" type="int32" description="Lower numbers that were skipped"/>
     <field name="gatewaySequenceLimit" id="23" type="int64" description="The client may take new orders below this number. Confirmations raise it"/>
     <field name="unconfirmedAllowanceBytes" id="30" type="int32" description="The outcomes that the client may leave unconfirmed by choice"/>
+    <field name="framePhaseNs" id="31" type="int64" description="A time on the probes' monotonic clock at which a periodic frame is due, or 0 for a random phase"/>
   </sbe:message>
 
   <sbe:message name="Outcomes" id="12" description="protocol.OutcomeBlock entries follow, to the end of the message"/>

@@ -397,6 +397,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     sender.applyReceipt(message, receiveTimeNs);
     sampler.recordServiceTime(message.marketTimeNs(), network.getArrivalTimeNs(receiveTimeNs));
     sender.setIntervals(message.frameIntervalNs(), message.lingerNs(), receiveTimeNs);
+    sender.setPhase(message.framePhaseNs());
 
     if (state == GatewayState.LOGGED_ON && message.clockStatus() != clockStatus.getCode()) {
       boolean wasFlagged = clockStatus.isFlagged();

@@ -17,8 +17,9 @@ import org.bilbrook.transport.SendTimer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a gateway's next frame is due, and sends it. Periodic frames keep a random, fixed
- * phase, so that the gateways of one host do not fall into step after a stall.
+ * Decides when a gateway's next frame is due, and sends it. Periodic frames keep a fixed phase,
+ * which is random unless the ingress sets it, so that the gateways of one host do not fall into
+ * step after a stall.
  */
 final class FrameSender {
   private static final int PROBE_OFFSET =
@@ -36,6 +37,7 @@ final class FrameSender {
   /** After a frame that needs the stream, so many intervals pass before datagrams are tried. */
   private static final int STREAM_INTERVAL_COUNT = 8;
 
+  private static final long NO_PHASE = 0;
   private static final long FOLLOW_UP_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(40);
   private static final long BACKLOG_RETRY_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
@@ -56,6 +58,7 @@ final class FrameSender {
   private long lastSendTimeNs;
   private long firstUnreceivedSequence;
   private boolean isPhaseStale;
+  private boolean isAligned;
   private boolean isFollowUpDue;
 
   /** False while unsent orders may be older than the previous frame. */
@@ -123,6 +126,24 @@ final class FrameSender {
       periodicDueNs = nowNs + random.nextLong(intervalNs);
       limitDueTime(periodicDueNs);
     }
+  }
+
+  /** Applies {@code Status.framePhaseNs}, after the intervals of the same message. */
+  void setPhase(long phaseNs) {
+    if (phaseNs == NO_PHASE) {
+      isPhaseStale |= isAligned;
+    } else {
+      // The ingress tolerates a gap that is a quarter longer than the interval.
+      long latestNs = periodicDueNs + intervalNs / 4;
+      long alignedNs = latestNs - Math.floorMod(latestNs - phaseNs, intervalNs);
+      if (dueNs == periodicDueNs && (isPeriodicOnly() || !orders.hasUnsentOrders())) {
+        dueNs = alignedNs;
+      }
+      periodicDueNs = alignedNs;
+      limitDueTime(alignedNs);
+      isPhaseStale = false;
+    }
+    isAligned = phaseNs != NO_PHASE;
   }
 
   /** Returns whether an order waits for the next periodic frame, and cannot make one due. */
@@ -272,7 +293,7 @@ final class FrameSender {
       // Phases from a much shorter interval would put all gateways' frames into one burst.
       periodicDueNs = nowNs + random.nextLong(intervalNs);
       isPhaseStale = false;
-    } else if (!wasPeriodic && !isPeriodicOnly()) {
+    } else if (!wasPeriodic && !isPeriodicOnly() && !isAligned) {
       // A frame that orders caused also serves as the periodic one.
       periodicDueNs = nowNs + intervalNs;
     } else if (wasPeriodic) {

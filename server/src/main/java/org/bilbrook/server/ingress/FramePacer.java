@@ -48,6 +48,12 @@ final class FramePacer {
   /** The cost of a frame as a datagram, relative to one on the stream. */
   private static final double DATAGRAM_WEIGHT = 0.7;
 
+  /** An aligned frame whose watermark misses the slot boundary delays it by a whole interval. */
+  private static final long ALIGNMENT_MARGIN_NS = MICROSECONDS.toNanos(20);
+
+  /** Beyond this multiple of {@code frame_interval} a worker is overloaded, and avoids bursts. */
+  private static final int MAX_ALIGNED_STRETCH = 4;
+
   private static final int MIN_FRAMES_PER_TIMESTAMP = 2;
   private static final double IMMEDIATE_REPLY_SHARE = 0.02;
   private static final int IMMEDIATE_REPLY_BURST_COUNT = 8;
@@ -56,6 +62,11 @@ final class FramePacer {
   private final long marginNs;
   private final TokenBucket immediateReplies;
   private long intervalNs;
+
+  /** The interval of periodic frames. While they are aligned, it is a multiple of the slot. */
+  private long periodNs;
+
+  private boolean isAligned;
   private long lightHeartbeatIntervalNs;
   private long replyIntervalNs;
   private long framesPerReply;
@@ -78,6 +89,13 @@ final class FramePacer {
 
   void setIntervalNs(long intervalNs) {
     this.intervalNs = intervalNs;
+    long roundedNs = Math.ceilDiv(intervalNs, settings.slotNs()) * settings.slotNs();
+    isAligned =
+        settings.alignedFrames()
+            && roundedNs
+                <= Math.min(
+                    MAX_HEARTBEAT_INTERVAL_NS, MAX_ALIGNED_STRETCH * settings.frameIntervalNs());
+    periodNs = isAligned ? roundedNs : intervalNs;
     double ratio =
         Math.max(1, (double) intervalNs / Math.max(marginNs, settings.frameIntervalNs()));
     lightHeartbeatIntervalNs = (long) (intervalNs * Math.pow(ratio, HEARTBEAT_EXPONENT));
@@ -104,7 +122,7 @@ final class FramePacer {
     double factor = Math.clamp(1, load / 2, load);
     replyIntervalNs =
         Math.min(MAX_REPLY_INTERVAL_NS, (long) (factor * FULL_LOAD_REPLY_INTERVAL_NS));
-    framesPerReply = Math.round((double) replyIntervalNs / intervalNs);
+    framesPerReply = Math.round((double) replyIntervalNs / periodNs);
   }
 
   /** Returns the longest time between two frames of a gateway. */
@@ -116,12 +134,34 @@ final class FramePacer {
   private long selectRequiredIntervalNs(SessionPace pace) {
     return pace.isOnDemand
         ? Math.min(MAX_HEARTBEAT_INTERVAL_NS, lightHeartbeatIntervalNs)
-        : pace.stampPosition.adjustIntervalNs(intervalNs);
+        : pace.stampPosition.adjustIntervalNs(periodNs);
+  }
+
+  /**
+   * Returns a time on the gateway's monotonic clock at which a frame's watermark just passes a
+   * multiple of the period, or 0 if the gateway is to keep a random phase.
+   */
+  long selectPhaseNs(SessionPace pace) {
+    return isAligned(pace)
+        ? pace.watermarkMonotonicNs - pace.watermarkNs % periodNs + ALIGNMENT_MARGIN_NS
+        : 0;
+  }
+
+  /** Returns whether a reply may wait for the end of the burst of frames. */
+  boolean canDeferReply(SessionPace pace) {
+    return isAligned(pace) && !isAnnouncementUrgent(pace);
+  }
+
+  private boolean isAligned(SessionPace pace) {
+    return isAligned
+        && pace.watermarkNs > 0
+        && !pace.isOnDemand
+        && selectHeartbeatIntervalNs(pace) == periodNs;
   }
 
   /** Returns the longest time for which an order of a gateway may wait for a frame. */
   long selectLingerNs(SessionPace pace) {
-    return pace.isOnDemand ? Math.max(0, intervalNs - marginNs) : intervalNs;
+    return pace.isOnDemand ? Math.max(0, intervalNs - marginNs) : periodNs;
   }
 
   /**
@@ -161,7 +201,7 @@ final class FramePacer {
   /** Returns the time without a frame after which a datagram may have been lost. */
   long computeDatagramTimeoutNs(SessionPace pace) {
     // Only periodic frames are datagrams, also just after a change of mode.
-    long gapNs = Math.max(MIN_ENFORCED_INTERVAL_NS, Math.max(intervalNs, pace.announcedLingerNs));
+    long gapNs = Math.max(MIN_ENFORCED_INTERVAL_NS, Math.max(periodNs, pace.announcedLingerNs));
     return gapNs + gapNs / 4;
   }
 

@@ -35,6 +35,7 @@ final class FrameProcessor {
   private final FragmentQueue fragments;
   private final IngressMonitor monitor;
   private final WorkerClocks clocks;
+  private final DeferredReplies deferredReplies = new DeferredReplies();
 
   FrameProcessor(
       IngressConfig config,
@@ -78,10 +79,34 @@ final class FrameProcessor {
       admission.admitResults(session, frame, receiveTimeNs);
     }
 
+    deferredReplies.recordFrame(receiveTimeNs);
     if (hasStatusChanged || isReplyDue(session, receiveTimeNs)) {
-      replies.sendReply(session, receiveTimeNs);
-      monitor.recordReply();
+      if (hasStatusChanged || !pacer.canDeferReply(session.pace)) {
+        sendReply(session, receiveTimeNs);
+      } else {
+        deferredReplies.addSession(session, receiveTimeNs);
+      }
     }
+  }
+
+  /** Sends the deferred replies that are due, and returns their count. */
+  int sendDeferredReplies(SessionTable sessions, long nowNs) {
+    int replyCount = 0;
+    GatewaySession session = deferredReplies.pollSession(pacer.getIntervalNs(), true, nowNs);
+    while (session != null) {
+      if (session.equals(sessions.findEstablished(session.gatewayId))) {
+        controller.recordMessage(nowNs);
+        sendReply(session, nowNs);
+        replyCount++;
+      }
+      session = deferredReplies.pollSession(pacer.getIntervalNs(), false, nowNs);
+    }
+    return replyCount;
+  }
+
+  private void sendReply(GatewaySession session, long nowNs) {
+    replies.sendReply(session, nowNs);
+    monitor.recordReply();
   }
 
   private boolean isReplyDue(GatewaySession session, long nowNs) {
@@ -172,8 +197,10 @@ final class FrameProcessor {
     SessionPace pace = session.pace;
     long steadyAgeNs = pace.watermarkAgeNs.addValue(marketTimeNs - watermarkNs);
     pace.transitNs = Math.min(maxWindowNs, Math.max(steadyAgeNs, delayNs + uncertaintyNs));
+    pace.watermarkNs = watermarkNs - WATERMARK_MARGIN_NS;
+    pace.watermarkMonotonicNs = session.lastProbeMonotonicNs;
     session.window.advanceWatermark(
-        watermarkNs - WATERMARK_MARGIN_NS,
+        pace.watermarkNs,
         pacer.computeMaxFrameGapNs(pace) + pace.transitNs + settings.slackNs(),
         pacer.computeAllowanceNs(pace),
         marketTimeNs);

@@ -24,6 +24,10 @@ import org.bilbrook.server.node.config.HostSize;
  *     workers. The heaviest senders are refused from half of it on
  * @param datagrams whether gateways may send frames as datagrams, which cost less than TLS. Each
  *     uses them only while they arrive as well as its stream; see journal/datagram-frames.md
+ * @param alignedFrames whether all gateways send their periodic frames just after one slot
+ *     boundary, which shortens the median window by 30%. Off by default, because gateways that
+ *     share a saturated thread then send late, and the window grows. Turn it on if no thread runs
+ *     more than a few gateways; see journal/frame-cost.md
  */
 public record IngressSettings(
     long slotNs,
@@ -33,7 +37,8 @@ public record IngressSettings(
     long maxSharedStallNs,
     long silenceTimeoutNs,
     long maxRetainedBytes,
-    boolean datagrams) {
+    boolean datagrams,
+    boolean alignedFrames) {
   public static final IngressSettings DEFAULTS = createDefaults(HostSize.MIN_LARGE_HOST_CORE_COUNT);
 
   private static final int SMALL_HOST_FACTOR = 4;
@@ -70,6 +75,7 @@ public record IngressSettings(
         MILLISECONDS.toNanos(factor == 1 ? 120 : 150),
         factor * MILLISECONDS.toNanos(150),
         384L << 20,
-        true);
+        true,
+        false);
   }
 }

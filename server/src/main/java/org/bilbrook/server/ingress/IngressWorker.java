@@ -198,7 +198,7 @@ public final class IngressWorker implements Agent {
       maintainSessions(nowNs);
     }
     drainTimeNs = nowNs;
-    return workCount;
+    return workCount + processor.sendDeferredReplies(sessions, nowNs);
   }
 
   @Override

@@ -236,6 +236,7 @@ final class ReplyWriter {
         .lostDatagramCount(session.datagrams == null ? 0 : session.datagrams.lostCount)
         .gatewaySequenceLimit(confirmationLimits.getSequenceLimit(session))
         .unconfirmedAllowanceBytes(confirmationLimits.getAllowanceBytes(session))
+        .framePhaseNs(pacer.selectPhaseNs(pace))
         .marketTimeNs(marketClock.getTimeNs());
   }
 }

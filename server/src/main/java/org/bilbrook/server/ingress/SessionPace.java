@@ -13,6 +13,12 @@ final class SessionPace {
   /** The learned uplink delay plus the clock's uncertainty: the age of a watermark on arrival. */
   long transitNs;
 
+  /** The latest watermark that slots wait for, or 0. */
+  long watermarkNs;
+
+  /** The time of that watermark's probe on the gateway's monotonic clock. */
+  long watermarkMonotonicNs;
+
   /** A leaky bucket: each order moves this monotonic time further ahead. */
   long busyEndNs;
 

@@ -272,7 +272,8 @@ class AdmissionLimitsTest {
             SETTINGS.maxSharedStallNs(),
             SETTINGS.silenceTimeoutNs(),
             SETTINGS.maxRetainedBytes(),
-            SETTINGS.datagrams());
+            SETTINGS.datagrams(),
+            SETTINGS.alignedFrames());
     var tolerant = new OrderEntryFixture(1, 1, settings);
     tolerant.startTrading(2, 2000);
     for (int delayMs = 10; delayMs <= 400; delayMs += 10) {

@@ -124,7 +124,8 @@ class BackdatingRecoveryTest {
             SETTINGS.maxSharedStallNs(),
             SETTINGS.silenceTimeoutNs(),
             SETTINGS.maxRetainedBytes(),
-            SETTINGS.datagrams());
+            SETTINGS.datagrams(),
+            SETTINGS.alignedFrames());
     var fixture = new OrderEntryFixture(seed, 1, settings);
     fixture.startTrading(3, 200);
     fixture.runMilliseconds(1000);

@@ -43,7 +43,7 @@ import org.bilbrook.transport.TlsMaterial;
  * as its CPU time, so other processes delay no frame. See journal/frame-cost.md.
  *
  * <p>Arguments: the frame interval and the slot in microseconds, the number of cores that share the
- * gateways' CPU time, and the duration in seconds.
+ * gateways' CPU time, and the duration in seconds. {@code -DalignedFrames=true} aligns the frames.
  */
 public final class FrameCostBenchmark {
   private static final int GATEWAY_COUNT = 120;
@@ -201,7 +201,8 @@ public final class FrameCostBenchmark {
         defaults.maxSharedStallNs(),
         defaults.silenceTimeoutNs(),
         defaults.maxRetainedBytes(),
-        true);
+        true,
+        Boolean.getBoolean("alignedFrames"));
   }
 
   private static Firm createFirm(int id) {

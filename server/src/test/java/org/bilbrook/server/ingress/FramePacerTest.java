@@ -21,6 +21,7 @@ class FramePacerTest {
           0,
           100 * MILLISECOND_NS,
           1 << 20,
+          false,
           false);
 
   private final FrameIntervalController controller = new FrameIntervalController(SETTINGS, 0);

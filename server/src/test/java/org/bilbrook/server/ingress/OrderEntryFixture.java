@@ -88,7 +88,8 @@ final class OrderEntryFixture {
         SETTINGS.maxSharedStallNs(),
         SETTINGS.silenceTimeoutNs(),
         maxRetainedBytes,
-        hasDatagrams);
+        hasDatagrams,
+        SETTINGS.alignedFrames());
   }
 
   static InetSocketAddress createAddress(String host) {
