@@ -72,13 +72,10 @@ class MarketEventsTest {
               "reinstate 0",
               "resume",
               "revoke 0");
-      Polling.waitUntil(
-          "the revocation is in the feed", () -> readFeed(reader).contains("revoke 0"));
-      assertEquals(
-          expected, readFeed(reader).stream().filter(line -> !line.equals("time")).toList());
+      assertEquals(expected, readChanges(reader));
       assertEquals(
           expected.stream().filter(line -> !line.startsWith("cancel")).toList(),
-          readFeed(reader, "--topics=Q48").stream().filter(line -> !line.equals("time")).toList());
+          readChanges(reader, "--topics=Q48"));
       int lineCount = readFeed(reader).size();
       Polling.waitUntil(
           "the idle market has two more events", () -> readFeed(reader).size() >= lineCount + 2);
@@ -101,6 +98,19 @@ class MarketEventsTest {
       gateway.awaitOutcomes(Polling.TIMEOUT);
     } while (!List.of("acknowledged", "SUSPENDED").contains(outcomes.get(1)));
     return outcomes;
+  }
+
+  /** Reads until the feed has the revocation, and omits the time. */
+  private static List<String> readChanges(Path credentials, Object... options) {
+    List<String> lines = new ArrayList<>();
+    Polling.waitUntil(
+        "the revocation is in the feed",
+        () -> {
+          lines.clear();
+          lines.addAll(readFeed(credentials, options));
+          return lines.contains("revoke 0");
+        });
+    return lines.stream().filter(line -> !line.equals("time")).toList();
   }
 
   private static List<String> readFeed(Path credentials, Object... options) {
