@@ -51,11 +51,14 @@ The ingress with 10 ms of delay was not drained, presumably because five commit 
   the busier one, and so did one of three simulated seeds with saturated ingresses. No fault raises a node's rate, so an ingress whose rate rose with its lag is now left alone. Three more runs had no drain.
 - One second without delay was too short a proof: participants take about that long to arrive and load a relay. It is 2 s.
 - Counting doubtful clocks from the previous tick gave every doubtful ingress a false peak of 1 s, which then hid a slow one.
+- **The peers' peak only decayed, with a time constant of 2 s,** so the time for which it hid a slow node grew with its height. In the system simulation one relay reported a lag of 1 s for half a second.
+  The other then lost CPU time, lagged by 10 to 50 ms, and kept its late participants for over 5 s. The placement function and the clients' selector were suspected, but the relay was never reported as slow.
+  A peak now counts as noise for 2 s only, which fixed both failing seeds. Ignoring the peaks of a slow node was not tried, since it would miss a stall shorter than the window. Test: `LagDetectorTest.ignoresPeakOfPeerAfterTwoSeconds`.
 
 ## Limits
 
 - Load shedding can bring a flooded ingress's rate back to its usual one, which ends the protection against a drain. In one of two simulated seeds with every gateway flooding, an ingress was drained
   and then readmitted. The simulation reports no running time, so the test of spare CPU does not apply there.
 - More than a quarter of a large group that turn slow together are not detected. The budget could not drain them in time anyway.
-- A node's peak of one second hides a peer's lag of 20 ms for about 8 s.
+- A node's peak hides a peer's smaller lag for up to 2.25 s, and for as long as it recurs within that time.
 - On hosts that never get below the tolerance no client count is proven, so a second fault within 5 s of a drain is blamed on it.

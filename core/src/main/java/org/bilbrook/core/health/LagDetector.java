@@ -26,7 +26,10 @@ public final class LagDetector {
 
   private static final long PEAK_TIME_CONSTANT_NS = 2_000_000_000;
 
-  /** A client count is proven after this many consecutive periods without delay. */
+  /**
+   * A client count is proven after this many consecutive periods without delay, and a peak counts
+   * as noise for as many.
+   */
   private static final int PERIOD_COUNT = 8;
 
   /** The sustained delay is the least of the means of this many periods. */
@@ -37,6 +40,7 @@ public final class LagDetector {
   /** The measurements of one node. */
   public static final class Node {
     private final long[] meanDelaysNs = new long[PERIOD_COUNT];
+    private final long[] maxDelaysNs = new long[PERIOD_COUNT];
     private final int[] clientCounts = new int[PERIOD_COUNT];
     private boolean hasDelay;
     private boolean hadDelay;
@@ -46,6 +50,7 @@ public final class LagDetector {
     private boolean isSlow;
     private long delayNs;
     private long peakDelayNs;
+    private long noisePeakNs;
     private long lagNs;
     private long lagStartDelayNs;
     private long lagDurationNs;
@@ -53,6 +58,7 @@ public final class LagDetector {
     private long sinceReturnNs = NEVER_NS;
     private long periodNs;
     private double periodDelaySum;
+    private long periodMaxDelayNs;
     private int periodIndex;
     private int clientCount;
     private int provenClientCount;
@@ -123,10 +129,13 @@ public final class LagDetector {
       long currentNs = hasDelay ? delayNs : 0;
       peakDelayNs = Math.max(currentNs, (long) (peakDelayNs * (1 - decay)));
       periodDelaySum += (double) currentNs * elapsedNs;
+      periodMaxDelayNs = Math.max(periodMaxDelayNs, currentNs);
       periodNs += elapsedNs;
       if (periodNs >= PERIOD_NS) {
         periodIndex = (periodIndex + 1) % PERIOD_COUNT;
         meanDelaysNs[periodIndex] = (long) (periodDelaySum / periodNs);
+        maxDelaysNs[periodIndex] = periodMaxDelayNs;
+        periodMaxDelayNs = 0;
         periodDelaySum = 0;
         periodNs = 0;
         clientCounts[periodIndex] = clientCount;
@@ -138,6 +147,16 @@ public final class LagDetector {
         }
         provenClientCount = maxDelayNs <= toleranceNs ? minCount : provenClientCount;
       }
+      noisePeakNs = Math.min(peakDelayNs, findRecentMaxDelayNs());
+    }
+
+    /** Bounds the noise, since one stall of 1 s takes 8 s to decay below a peer's lag of 20 ms. */
+    private long findRecentMaxDelayNs() {
+      long maxDelayNs = periodMaxDelayNs;
+      for (long periodMaxNs : maxDelaysNs) {
+        maxDelayNs = Math.max(maxDelayNs, periodMaxNs);
+      }
+      return maxDelayNs;
     }
   }
 
@@ -194,7 +213,7 @@ public final class LagDetector {
       node.isPeer = node.hasDelay && (!node.isDrained || undrainedCount < 2);
       if (node.isPeer) {
         sortedDelaysNs[peerCount] = node.delayNs;
-        sortedPeaksNs[peerCount++] = node.peakDelayNs;
+        sortedPeaksNs[peerCount++] = node.noisePeakNs;
       }
     }
     Arrays.sort(sortedDelaysNs, 0, peerCount);
@@ -213,7 +232,7 @@ public final class LagDetector {
 
   private void accumulateLag(Node node, long elapsedNs) {
     long peerDelayNs = selectPeerValue(sortedDelaysNs, node, node.delayNs);
-    long noiseNs = isPeakTolerated ? selectPeerValue(sortedPeaksNs, node, node.peakDelayNs) : 0;
+    long noiseNs = isPeakTolerated ? selectPeerValue(sortedPeaksNs, node, node.noisePeakNs) : 0;
     // The peak of taking over a drained node's clients must not hide that node's steady delay.
     noiseNs = node.isDrained ? Math.min(noiseNs, node.peakDelayNs / 2) : noiseNs;
     node.isLagging = isMuchLonger(node.delayNs - noiseNs, peerDelayNs);

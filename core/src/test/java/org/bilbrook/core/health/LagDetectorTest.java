@@ -6,14 +6,18 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LagDetectorTest {
   private static final long MILLISECOND_NS = 1_000_000;
 
-  private final LagDetector detector =
-      new LagDetector(3 * MILLISECOND_NS, 300 * MILLISECOND_NS, false);
-  private final List<LagDetector.Node> nodes =
-      List.of(detector.addNode(), detector.addNode(), detector.addNode());
+  private LagDetector detector;
+  private List<LagDetector.Node> nodes;
+
+  LagDetectorTest() {
+    createDetector(false);
+  }
 
   @Test
   void findsNodeThatLagsForOneWindow() {
@@ -47,6 +51,30 @@ class LagDetectorTest {
     for (int delayMs = 500; delayMs > 0; delayMs--) {
       assertEquals(List.of(), applyDelays(10, delayMs, 1));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1000, 60_000})
+  void ignoresPeakOfPeerAfterTwoSeconds(int peakMs) {
+    createDetector(true);
+    applyDelays(250, 0, peakMs);
+
+    assertEquals(List.of(), applyDelays(2000, 15, 0));
+    assertEquals(List.of(0), applyDelays(550, 15, 0));
+  }
+
+  @Test
+  void toleratesLagBelowRecurringPeaksOfPeer() {
+    createDetector(true);
+    for (int count = 0; count < 20; count++) {
+      assertEquals(List.of(), applyDelays(10, 15, 100));
+      assertEquals(List.of(), applyDelays(1900, 15, 0));
+    }
+  }
+
+  private void createDetector(boolean isPeakTolerated) {
+    detector = new LagDetector(3 * MILLISECOND_NS, 300 * MILLISECOND_NS, isPeakTolerated);
+    nodes = List.of(detector.addNode(), detector.addNode(), detector.addNode());
   }
 
   /** Gives the first nodes {@code delaysMs}, and returns the indexes that are slow at the end. */
