@@ -47,3 +47,30 @@ and a restore. Its nine checks passed at 75e17a19, and were not repeated.
 - In three runs, 313 honest orders were refused as `CLOCK_OUT_OF_RANGE`. Those examined came in a stall after a restart of every node, which fits the 1 s limit of a declared bound.
 - In one run a right clock without a report was flagged for 2 s, after a one-way delay of its datagrams.
 - Kills were SIGKILL, not power loss. No node's clock jumped, and no client was modified.
+
+## The second check
+
+Another model, which wrote no product code either, repeated the check for the later redesigns, with the same recorder and new rules. The limits above still apply, at 1,000 to 3,000 orders a second.
+
+| Subject | Faults | Result |
+|---|---|---|
+| Packed batches and log entries | The random faults above | No violation |
+| Forwarding edges, session tags, and replaced ingresses and relays | Killed, paused and partitioned edges, among six or seven | No violation of a promise about orders or the feed |
+| Private results, topics and snapshots | Random faults, while readers restart from positions, sequence numbers and snapshots | 150,651 results in 125 streams: no leak, gap or wrong start |
+| Market events | Halts, suspensions and revocations across changes of leader | Each announced once. No order lies in a halt, or over 1 ms before an earlier time event |
+| Joint consensus (b883f0dd) | An old or empty disk after a learner's record, the joint record, the final record and the fence: on the leader or a follower, with a restart of every replica, or with the leader cut off. Also two rolled-back voters after growth to five | 401,049 submissions and 23 such disks: no violation. Random faults with three and five replicas broke no safety rule |
+
+Eleven runs recorded 2,806,985 submissions. **No order was lost, moved, duplicated or inverted beyond its bounds.** The checkers reported 67 of 67 and 11 of 11 planted violations.
+No bug was planted in the consensus itself, so the record's sensitivity to a broken recovery gate is unmeasured. Four of those runs failed:
+
+| Failure | Cause |
+|---|---|
+| A Python gateway's `submit` raised `KeyError` | It processed a new session's outcomes before its first resend. Fixed in 280beb5b |
+| A Java gateway ended with `PROTOCOL_ERROR` after an eviction | By reading: the ingress sent stored outcomes for a session that it had ended, and the client requested more before its next logon was accepted |
+| Growth to five replicas waited 83 s | Not traced. Each disk write was delayed by 5 to 40 ms, on an overloaded host |
+| The results-only feed seemed to differ | The checker assumed that it has the full batch's format version. It now compares the payloads and the running hash |
+
+One further run of the consensus ended early through an error in the fault driver, and was not checked. The first check of results expected private results from before a snapshot start, which the documentation does not promise; that rule was corrected.
+
+A start from a quiet topic's snapshot reads every later batch: it took 2.5 s behind 64 MiB of other results, including the start of the JVM.
+The same model fixed the thresholds and seeds for [the calibration bug](calibration.md#the-draws), and read the use of keys and nonces in [session tags](session-tags.md).
