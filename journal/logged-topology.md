@@ -44,7 +44,7 @@ A rolling restart used to close a removed node's connections. Without it they wo
 
 ## Limits
 
-- The list of replicas still follows the leader's cluster file, because consensus reads its members at start.
+- The replicas follow the log's [own configuration](joint-consensus.md), one commit later.
 - The number of stripes, and whether a relay is an edge, change only with a restart.
 - A duplicate that reaches no replica's admin port is not checked.
 

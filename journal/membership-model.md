@@ -36,5 +36,5 @@ Two new planted bugs are caught: a single round, and reporters that stay those o
 - Three to five with three restarts did not finish in 500 s.
 - A third planted bug, one round only for a reporter that a better log adds, was **not caught**: one search ended without a violation,
   and two did not finish in 500 and 900 s. By reading, it needs that reporter to lead, so three campaigns, three entries and a quorum of
-  three. It was removed. The code must demand two rounds from every reporter anyway, and its seeded simulation must plant this bug.
+  three. It was removed. The code must demand two rounds from every reporter anyway, and its simulation [plants this bug](joint-consensus.md#planted-bugs).
 - Two collections that overlap in several steps each, liveness, snapshots, epochs and duplicate identities are not modelled.

@@ -1,5 +1,7 @@
 # Suspending a silent replica
 
+Replaced by [joint consensus](joint-consensus.md).
+
 ## Problem
 
 The [recovery gate](recovery-gate.md) needs a report from every replica when there is no leader,

@@ -1,6 +1,6 @@
 /*
- * Raft with joint consensus and the recovery gate. model/check runs it. It specifies the next
- * consensus: the code still follows recovery-gate.pml.
+ * Raft with joint consensus and the recovery gate. model/check runs it.
+ * ModelBugTest plants its bugs in the code.
  *
  * A voter set has its own quorum size, 2 or 3, so a demotion does not reduce the quorum. A process
  * outside the voter sets is a demoted replica, a learner or a removed member. A change takes a

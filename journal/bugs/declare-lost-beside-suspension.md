@@ -3,6 +3,9 @@
 Found by an independent model tester of the operator's tools, on real processes. Fixed for the loss of one host after a
 planned stop, of three or five replicas. It remains, and cannot be fixed, if the market traded during the suspension.
 
+**Closed** by [joint consensus](../joint-consensus.md), which removes the command and the tests named below. The last majority now restarts by itself
+(`DemotionTest.lastMajorityRestartsAfterPlannedStop`), and a lost host starts on an empty disk (`restartsAfterPlannedStopWithAnyOneEmptyDisk`).
+
 **Symptom.** The market was halted, the replicas were stopped 5 s apart, and the last one's host was lost. The command
 elected no leader.
 
@@ -26,7 +29,7 @@ committed after A was declared lost, and the disks of B and E could have been pu
 
 Execution 2 needs the declared disk to return. The command permits that, since it requires only that the process has ended. Starting A on an
 empty disk promises more, that the old disk is gone: its return then counts as a second damaged disk.
-`SuspensionLimitTest` checks the bound of this [limit](../../docs/concepts/limits.md#a-majority-that-needs-a-suspended-replica).
+`SuspensionLimitTest` checks the bound of this [limit](../../docs/concepts/limits.md#a-majority-that-needs-a-demoted-replica).
 
 So the two open cases exclude each other, and no rule fixes both:
 
@@ -40,7 +43,7 @@ it fails, and the stops that lead to the two restarts are the same.
 
 ## Fix
 
-A suspension during a halt now permits the second; see [suspension](../../docs/concepts/replication.md#suspension). A flag in the
+A suspension during a halt now permits the second. A flag in the
 record header, which changes in two records, makes it *provisional*.
 
 - A recovery gate skips the report of such a replica only if an unsuspended replica with an open gate reports. That one has

@@ -1,6 +1,6 @@
 # Two live replicas of three do not trade if one is suspended
 
-A [limit in principle](../../docs/concepts/limits.md#a-majority-that-needs-a-suspended-replica), whose bound `SuspensionLimitTest` checks. Known from the [design of suspension](../suspension.md).
+A [limit in principle](../../docs/concepts/limits.md#a-majority-that-needs-a-demoted-replica), whose bound `SuspensionLimitTest` checks. Known from the [design of suspension](../suspension.md).
 
 **Symptom.** C is suspended, A fails, and C returns. B and C elect no leader until A returns.
 
@@ -23,4 +23,4 @@ would confirm the suspension to a rolled-back B.
 **Not explained.** In one of four runs, a leader that was paused for 1.9 s was not replaced. That was not reproduced. A
 suspended follower or the [priority among pre-votes](pre-vote-priority.md) would each cause it.
 
-**Test.** `OpenLogBugsTest.suspendedReplicaReplacesFailedLeaderWithoutOperator`.
+**Test.** `OpenLogBugsTest.demotedReplicaReplacesFailedLeaderWithoutOperator`.

@@ -12,6 +12,7 @@
       <choice name="spaceLow">4</choice>
       <choice name="stalled" description="The disk or the application makes no progress">5</choice>
       <choice name="lostCommit" description="The log of this epoch is known to have lost a commit">6</choice>
+      <choice name="loggedConfiguration" description="The configuration is from a record of this epoch">7</choice>
     </set>
     <composite name="EpochState">
       <type name="id" primitiveType="int64"/>
@@ -55,10 +56,13 @@
     <field name="flags" id="8" type="ReplicaFlags"/>
     <field name="epoch" id="9" type="EpochState"/>
     <field name="logId" id="10" type="int64"/>
-    <field name="suspensions" id="11" type="uint16" description="Those of the last record"/>
     <field name="firstUnexpiredSegment" id="12" type="int64" description="Lower segments are deleted, or too old by this host's clock"/>
     <field name="retentionAgeNs" id="13" type="int64" description="0 for no limit"/>
     <field name="firstSegmentWithinAge" id="14" type="int64" description="Lower segments, deleted ones included, are older than retentionAgeNs"/>
+    <field name="fenceEpochId" id="15" type="int64"/>
+    <field name="fenceNumber" id="16" type="int64" description="The best log of that epoch has at least this configuration"/>
+    <data name="configuration" id="17" type="bytes" description="That of the reported log, or else of the cluster file"/>
+    <data name="initialVoters" id="18" type="text" description="Those of the cluster file, separated by spaces"/>
   </sbe:message>
   <sbe:message name="VoteRequest" id="3">
     <field name="term" id="1" type="int64"/>

@@ -43,7 +43,7 @@
       <field name="threadCount" id="4" type="uint16"/>
       <field name="isDrained" id="5" type="uint8"/>
       <field name="childLimit" id="11" type="int16" description="The most children of a forwarding edge; -1 if it has failed"/>
-      <field name="state" id="12" type="uint8" description="0 active, 1 joining, 2 leaving"/>
+      <field name="state" id="12" type="uint8" description="0 active, 1 joining, 2 leaving, 3 learner"/>
       <data name="name" id="6" type="text"/>
       <data name="host" id="7" type="text"/>
       <data name="zone" id="8" type="text"/>

@@ -87,22 +87,6 @@ final class LogCommand {
     }
   }
 
-  @Command(
-      name = "declare-lost",
-      description =
-          "Let the other replicas restart without one whose host is lost. Loses no order.")
-  void declareLost(
-      @Mixin ClusterOptions clusterOptions,
-      @Parameters(paramLabel = "REPLICA", description = "A replica whose process has ended.")
-          String name)
-      throws IOException {
-    try (AdminClient client = clusterOptions.openAdminClient()) {
-      getOutput()
-          .printf(
-              "%s leads. Replace %s soon.%n", new LogOperations(client).declareLost(name), name);
-    }
-  }
-
   @Command(name = "scrub", description = "Start to verify and repair the segments of all replicas.")
   void startScrub(@Mixin ClusterOptions clusterOptions) throws IOException {
     try (AdminClient client = clusterOptions.openAdminClient()) {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "member",
     description = {
-      "Add, remove or replace an ingress or a relay while the market trades.",
+      "Add, remove or replace a node while the market trades.",
       "Each command can be repeated after an interruption."
     })
 final class MemberCommand {
@@ -48,7 +48,7 @@ final class MemberCommand {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-              description = "ingress or relay.")
+              description = "replica, ingress or relay.")
           NodeRole role,
       @Mixin MemberOptions options)
       throws IOException {

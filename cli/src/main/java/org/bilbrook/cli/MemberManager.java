@@ -20,6 +20,7 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.MemberChanges;
 import org.bilbrook.server.node.topology.Topology;
+import org.bilbrook.server.replica.log.ReplicaRequests;
 import org.bilbrook.server.setup.ClusterFileEditor;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemberManager {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration ADDITION_TIMEOUT = Duration.ofSeconds(30);
 
   @FunctionalInterface
   private interface Condition {
@@ -81,12 +83,19 @@ final class MemberManager {
     changes.addMember(topology, node);
     issueCertificate(edited, name);
     leader.addMember(node);
+    if (role == NodeRole.REPLICA) {
+      waitUntil(ADDITION_TIMEOUT, () -> ReplicaRequests.pollAddition(client, name));
+    }
     loadFile().addNode(node).writeFile();
     printStartInstructions(edited.getNode(name));
   }
 
   void removeMember(String name, RemovalOptions removal) throws IOException {
     Member member = topology.findMember(name);
+    if (member != null && member.role() == NodeRole.REPLICA) {
+      removeReplica(member, "", removal.timeout);
+      return;
+    }
     if (member != null || file.findNode(name) == null) {
       changes.removeMember(topology, name);
     }
@@ -96,9 +105,11 @@ final class MemberManager {
         moveClients(member, removal.timeout);
       }
       leader.removeMember(name);
+    } else if (topology.removedNames().contains(name)) {
+      // The name may be a replica's whose removal is not fenced yet.
+      waitUntil(removal.timeout, () -> ReplicaRequests.pollFence(client));
     }
-    loadFile().replaceNode(name, null).writeFile();
-    System.out.println("Removed " + name + ". Disable its service, and delete its key.");
+    finishRemoval(name);
   }
 
   void replaceMember(String oldName, String newName, RemovalOptions removal) throws IOException {
@@ -106,6 +117,10 @@ final class MemberManager {
     if (!topology.removedNames().contains(oldName)) {
       Member old = MemberChanges.getMember(topology, oldName);
       MemberChanges.checkSameRole(old, successor.role());
+      if (old.role() == NodeRole.REPLICA) {
+        removeReplica(old, newName, removal.timeout);
+        return;
+      }
       if (!topology.listServers(old.role()).containsAll(List.of(old, successor))) {
         throw new IllegalArgumentException(
             "to replace a parent relay, stop it, and give a new name with --host");
@@ -131,6 +146,25 @@ final class MemberManager {
     loadFile().replaceNode(oldName, node).writeFile();
     System.out.println("Removed " + oldName + ". Disable its service, and delete its key.");
     printStartInstructions(edited.getNode(newName));
+  }
+
+  private void removeReplica(Member replica, String successorName, Duration timeout)
+      throws IOException {
+    String name = replica.name();
+    if (replica.state() == Member.State.JOINING) {
+      // The topology loses a replica only by following the log's configuration.
+      waitUntil(timeout, () -> ReplicaRequests.pollAddition(client, name));
+    }
+    waitUntil(timeout, () -> ReplicaRequests.pollRemoval(client, name, successorName));
+    waitUntil(
+        timeout,
+        () -> leader.fetchTopology().findMember(name) == null ? null : "the topology has " + name);
+    finishRemoval(name);
+  }
+
+  private void finishRemoval(String name) throws IOException {
+    loadFile().replaceNode(name, null).writeFile();
+    System.out.println("Removed " + name + ". Disable its service, and delete its key.");
   }
 
   private void checkListedEntry(NodeConfig node) {

@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
+import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.admin.FirmSpec;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +106,57 @@ class MemberCommandTest {
     }
     assertRefusal("use a new name", "add", "second", "--role=ingress", "--host=127.0.0.1");
     runCommand("status", "--wait=60s");
+  }
+
+  @Test
+  void growsToFiveReplicasAndShrinksToThreeOthers() throws Exception {
+    startCluster(LocalTopology.createDefault());
+    List<Credentials> firms =
+        cluster.addFirms(
+            List.of(FirmSpec.createGateway("trader"), FirmSpec.createParticipant("reader")));
+    assertRefusal("add its successor first", "remove", "replica-1");
+
+    try (var feed = new FeedRecorder(firms.getLast());
+        var sender = new OrderSender(firms.getFirst(), 0)) {
+      sender.awaitAcknowledgements(100);
+      addReplica("replica-4");
+      assertEquals("learner", findState("replica-4"));
+      runCommand("member", "replace", "replica-1", "replica-4");
+      assertTrue(Files.exists(file.resolveSibling("fences/replica-4")));
+      addReplica("replica-5");
+      addReplica("replica-6");
+      Polling.waitUntil("replica-6 votes", () -> findState("replica-6").equals("active"));
+      assertEquals("active", findState("replica-5"));
+      runCommand("member", "remove", "replica-2");
+      runCommand("member", "remove", "replica-3");
+      runCommand("status", "--wait=90s");
+      Polling.waitUntil(
+          "the removed replicas exit",
+          () -> cluster.getNodes(NodeRole.REPLICA).stream().noneMatch(LocalNode::isAlive));
+
+      // The ingress and the relay have started with none of the present replicas in their file.
+      sender.awaitAcknowledgements(100);
+      addedNodes.getFirst().close();
+      sender.awaitAcknowledgements(100);
+      sender.finishSending();
+      List<String> expected = OrderSender.mergeAcknowledgements(1, sender);
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+  }
+
+  private void addReplica(String name) throws IOException {
+    runCommand("member", "add", name, "--role=replica", "--host=127.0.0.1", allocatePorts());
+    startNode(name);
+    runCommand("status", "--wait=90s");
+  }
+
+  private String findState(String name) {
+    return runCommand("member", "list")
+        .lines()
+        .filter(line -> line.startsWith(name + " "))
+        .findFirst()
+        .orElseThrow()
+        .split(" +", -1)[4];
   }
 
   private void startCluster(LocalTopology topology) throws IOException {

@@ -62,12 +62,6 @@ public interface ReplicatedLog {
   boolean isSpaceExhausted();
 
   /**
-   * Reports periodically on the leader whether trading is halted. A halt precedes a planned stop,
-   * so the suspensions that begin during one are provisional.
-   */
-  default void setHalted(boolean isHalted) {}
-
-  /**
    * Records that a witness has seen {@code index} committed in this epoch. After a restart of all
    * replicas, automatic recovery is refused if no replica holds that index.
    */

@@ -2,11 +2,11 @@ package org.bilbrook.log;
 
 import static org.bilbrook.log.SimulatedLogCluster.toNanos;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.bilbrook.log.consensus.ConsensusLimits;
-import org.bilbrook.log.storage.Suspensions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,22 +34,23 @@ class ElectionLivenessTest {
   }
 
   @Test
-  void followersElectWhenOnlySuspendedReplicaStoredItsSuspension() {
+  void followersElectWhenOnlyDemotedReplicaCouldStoreItsDemotion() {
     startReplicas(3);
-    // The suspension must begin before the partitioned connection times out.
+    // The demotion must begin before the partitioned connection times out.
     cluster.replicas.forEach(r -> r.setLimits(new ConsensusLimits(2, 512, toNanos(100))));
     cluster.replicas.forEach(cluster::restartReplica);
     cluster.verifyCompleteHistory();
     leader = cluster.findLeader();
     followers = cluster.listFollowers();
-    SimulatedReplica suspended = followers.getLast();
+    SimulatedReplica demoted = followers.getLast();
     stopLoad();
-    cluster.simulation.partitionOneWay(suspended.getName(), leader.getName());
+    cluster.simulation.partitionOneWay(demoted.getName(), leader.getName());
     long idleCommitIndex = cluster.getStatus(leader).commitIndex();
     cluster.runUntil(() -> cluster.getStatus(leader).commitIndex() > idleCommitIndex);
     cluster.simulation.partitionHosts(leader.getName(), followers.getFirst().getName());
-    cluster.runUntil(() -> SuspensionSafetyTest.readSuspensions(suspended) != Suspensions.NONE);
-    assertEquals(Suspensions.NONE, SuspensionSafetyTest.readSuspensions(followers.getFirst()));
+    cluster.runUntil(() -> leader.getProbe().getConfiguration().isJoint());
+    cluster.runForMs(20);
+    assertFalse(DemotionSafetyTest.readConfiguration(followers.getFirst()).isJoint());
 
     leader.crash();
 

@@ -67,11 +67,10 @@ class MarkerRequestTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void idleHaltedLogGrowsOnlyWhileClientWaits(boolean isLeader) throws IOException {
+  void idleLogGrowsOnlyWhileClientWaits(boolean isLeader) throws IOException {
     SimulatedReplica replica = isLeader ? leader : follower;
     startMarkerServer(replica);
     cluster.setProposalIntervalMs(0);
-    cluster.setHalted(true);
     cluster.runForMs(1000);
     long initialEndPosition = cluster.getStatus(leader).lastIndex();
 

@@ -17,27 +17,11 @@ class OpenLogBugsTest {
 
   @Test
   @ExpectedFailure("journal/bugs/suspended-replica-in-majority.md")
-  void suspendedReplicaReplacesFailedLeaderWithoutOperator() {
+  void demotedReplicaReplacesFailedLeaderWithoutOperator() {
     followers.getFirst().setPaused(true);
     cluster.runForMs(3000);
     leader.crash();
     followers.getFirst().setPaused(false);
-
-    cluster.runForMs(5000);
-
-    assertNotNull(cluster.findLeader());
-  }
-
-  @Test
-  @ExpectedFailure("journal/bugs/declare-lost-beside-suspension.md")
-  void replicasThatStoppedOneAtATimeRestartWithoutLostLeader() {
-    for (SimulatedReplica follower : followers) {
-      follower.crash();
-      cluster.runForMs(3000);
-    }
-    cluster.wipeDisk(leader);
-    followers.forEach(cluster::startReplica);
-    followers.forEach(replica -> replica.getLog().getConsensus().declareLost(leader.getName()));
 
     cluster.runForMs(5000);
 

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.bilbrook.log.consensus.ConsensusLimits;
-import org.bilbrook.log.consensus.GateBypass;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogLoader;
 import org.bilbrook.log.storage.LogTail;
@@ -240,7 +239,7 @@ final class RandomFaultRun {
     cluster.startReplica(replica);
     longLivedReaders.put(replica, replica.getLog().openReader());
     if (bug == PlantedBug.NO_RECOVERY_GATE) {
-      GateBypass.openGate(replica.getLog().getConsensus());
+      replica.getProbe().bypassGate();
     }
   }
 

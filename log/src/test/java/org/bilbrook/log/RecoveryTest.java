@@ -232,31 +232,30 @@ class RecoveryTest {
     assertEquals(expectedTerm, cluster.getStatus(leader).term());
   }
 
-  @Test
-  void replicaRefusesClusterFileWithOtherReplicaSet() {
-    first.crash();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logOverridesClusterFileWithOtherReplicaSet(boolean isDiskEmpty) {
+    if (isDiskEmpty) {
+      cluster.wipeDisk(first);
+    }
     first.setReplicaNames(FIVE_NAMES);
 
-    var error = assertThrows(IllegalArgumentException.class, first::start);
-    assertTrue(
-        error.getMessage().contains("replica-2], but the cluster file describes"),
-        error.getMessage());
+    cluster.replicas.forEach(cluster::restartReplica);
+
+    cluster.verifyCompleteHistory();
+    assertEquals(cluster.listNames(), first.getProbe().getConfiguration().coreNames());
   }
 
   @Test
-  void emptyReplicaWithOtherReplicaSetLearnsNoTerm() {
-    cluster.wipeDisk(first);
-    first.setReplicaNames(FIVE_NAMES);
-    cluster.startReplica(first);
-    cluster.awaitCommits(300);
+  void newClusterElectsNobodyWhileFilesNameOtherVoters() {
+    var cluster = new SimulatedLogCluster(1, 5, SimulatedLogCluster.SETTINGS);
+    cluster.replicas.getFirst().setReplicaNames(FIVE_NAMES.subList(0, 3));
+    cluster.replicas.forEach(cluster::startReplica);
 
-    LogStatus status = cluster.getStatus(first);
-    assertEquals(0, status.term());
+    cluster.assertNoLeader();
+    LogStatus status = cluster.getStatus(cluster.replicas.getFirst());
     assertTrue(
-        status
-            .detail()
-            .endsWith(
-                "replica-2], but this replica for cluster 'simulated' with replicas " + FIVE_NAMES),
+        status.detail().contains("the cluster file of replica-1 has the replicas " + FIVE_NAMES),
         status.detail());
   }
 

@@ -42,8 +42,7 @@ class ReplicationFlowTest {
           new SimulatedReplica(
               simulation, name, NAMES, SimulatedLogCluster.SETTINGS, SEGMENT_LENGTH);
       replica.setLimits(
-          new ConsensusLimits(
-              flowCount, defaults.fragmentLength(), defaults.suspensionTimeoutNs()));
+          new ConsensusLimits(flowCount, defaults.fragmentLength(), defaults.demotionTimeoutNs()));
       applications.add(new TestApplication(history, replica.start(), simulation.getRandom()));
     }
     long timeoutNs = SimulatedLogCluster.toNanos(5000);

@@ -31,9 +31,18 @@ final class SimulatedLogCluster {
   private final Map<SimulatedReplica, TestApplication> applications = new HashMap<>();
   private final Set<SimulatedReplica> stalledApplications = new HashSet<>();
   private long proposalIntervalNs = toNanos(4);
-  private boolean isHalted;
+  private final LogSettings settings;
+
+  /** Also those that have been removed, which may still run. */
+  private final List<SimulatedReplica> allReplicas = new ArrayList<>();
+
+  private InvariantMonitor monitor;
+  private int observedCommitCount;
+  private long lastCommitTimeNs;
+  private long maxCommitGapNs;
 
   SimulatedLogCluster(long seed, int replicaCount, LogSettings settings) {
+    this.settings = settings;
     simulation = new Simulation(seed);
     simulation.setTickNs(toNanos(1));
     random = simulation.getRandom();
@@ -41,6 +50,7 @@ final class SimulatedLogCluster {
     for (String name : names) {
       replicas.add(new SimulatedReplica(simulation, name, names, settings, SEGMENT_LENGTH));
     }
+    allReplicas.addAll(replicas);
   }
 
   /** Returns a cluster that has a leader and some history, and is past its initial long timeout. */
@@ -64,6 +74,68 @@ final class SimulatedLogCluster {
     applications.put(replica, application);
     stalledApplications.remove(replica);
     replica.createNetwork().addAgent(new ApplicationAgent(replica, application));
+  }
+
+  /** Checks the model's invariants after every step from now on. */
+  void enableInvariantChecks() {
+    monitor = new InvariantMonitor(allReplicas);
+    lastCommitTimeNs = simulation.getTimeNs();
+  }
+
+  /** Returns the longest time without a commit since {@link #enableInvariantChecks}. */
+  long getMaxCommitGapMs() {
+    return TimeUnit.NANOSECONDS.toMillis(maxCommitGapNs);
+  }
+
+  /** Creates a stopped replica with an empty disk. Only its own cluster file lists it. */
+  SimulatedReplica addReplica() {
+    List<String> names = new ArrayList<>(listNames());
+    names.add("replica-" + allReplicas.size());
+    var replica =
+        new SimulatedReplica(simulation, names.getLast(), names, settings, SEGMENT_LENGTH);
+    replica.setDisk(replica.createEmptyDisk());
+    replicas.add(replica);
+    allReplicas.add(replica);
+    return replica;
+  }
+
+  /** Adds and starts a replica, and waits until it has caught up. */
+  SimulatedReplica addLearner() {
+    SimulatedReplica learner = addReplica();
+    runUntil(() -> pollRequest(new MemberRequest.Add(learner.getMember())).isEmpty());
+    startReplica(learner);
+    runUntil(() -> getStatus(learner).restored());
+    return learner;
+  }
+
+  /** Removes {@code replica} from the log, and leaves its process running. */
+  void removeReplica(SimulatedReplica replica, String successorName) {
+    runUntil(
+        () -> pollRequest(new MemberRequest.Remove(replica.getName(), successorName)).isEmpty());
+    retireReplica(replica.getName());
+  }
+
+  /** Takes the replica {@code name} from {@link #replicas}, and returns it. */
+  SimulatedReplica retireReplica(String name) {
+    return replicas.remove(listNames().indexOf(name));
+  }
+
+  String pollRequest(MemberRequest request) {
+    SimulatedReplica leader = findLeader();
+    return leader == null ? "no leader" : leader.getLog().getConsensus().pollRequest(request);
+  }
+
+  List<String> listNames() {
+    return replicas.stream().map(SimulatedReplica::getName).toList();
+  }
+
+  /** Partitions {@code side} from every other replica. */
+  void separateReplicas(List<SimulatedReplica> side) {
+    for (SimulatedReplica other : allReplicas) {
+      if (!side.contains(other)) {
+        side.forEach(replica -> simulation.partitionHosts(replica.getName(), other.getName()));
+      }
+    }
   }
 
   void restartReplica(SimulatedReplica replica) {
@@ -108,11 +180,6 @@ final class SimulatedLogCluster {
     proposalIntervalNs = toNanos(intervalMs);
   }
 
-  /** Sets what leaders report to their logs. Proposals continue, like a publisher's results. */
-  void setHalted(boolean isHalted) {
-    this.isHalted = isHalted;
-  }
-
   void setApplicationStalled(SimulatedReplica replica, boolean isStalled) {
     if (isStalled) {
       stalledApplications.add(replica);
@@ -148,16 +215,25 @@ final class SimulatedLogCluster {
   }
 
   void runForMs(long durationMs) {
-    simulation.runFor(toNanos(durationMs));
+    if (monitor == null) {
+      simulation.runFor(toNanos(durationMs));
+    } else {
+      long endNs = simulation.getTimeNs() + toNanos(durationMs);
+      simulation.runUntil(() -> checkStep() && simulation.getTimeNs() >= endNs, Long.MAX_VALUE / 2);
+    }
   }
 
   void runUntil(BooleanSupplier condition) {
     try {
-      simulation.runUntil(condition, toNanos(30_000));
+      simulation.runUntil(() -> checkStep() && condition.getAsBoolean(), toNanos(30_000));
     } catch (AssertionError e) {
       var message = new StringBuilder(e.getMessage());
       for (SimulatedReplica replica : replicas) {
-        message.append('\n').append(replica.isRunning() ? getStatus(replica) : "stopped");
+        message.append('\n').append(replica.getName()).append(": ");
+        message.append(
+            replica.isRunning()
+                ? getStatus(replica) + " " + replica.getProbe().getConfiguration()
+                : "stopped");
       }
       throw new AssertionError(message.toString(), e);
     }
@@ -205,6 +281,18 @@ final class SimulatedLogCluster {
     proposalIntervalNs = previousIntervalNs;
   }
 
+  private boolean checkStep() {
+    if (monitor != null) {
+      monitor.checkInvariants();
+      maxCommitGapNs = Math.max(maxCommitGapNs, simulation.getTimeNs() - lastCommitTimeNs);
+      if (observedCommitCount != history.getCommitCount()) {
+        observedCommitCount = history.getCommitCount();
+        lastCommitTimeNs = simulation.getTimeNs();
+      }
+    }
+    return true;
+  }
+
   private final class ApplicationAgent implements Agent {
     private final SimulatedReplica replica;
     private final TestApplication application;
@@ -228,7 +316,6 @@ final class SimulatedLogCluster {
         nextProposalNs = simulation.getTimeNs() + random.nextLong(2 * proposalIntervalNs);
         application.proposeEntry(random.nextInt(random.nextInt(8) == 0 ? SEGMENT_LENGTH / 4 : 200));
       }
-      application.reportHalt(isHalted);
       return application.poll();
     }
 

@@ -10,9 +10,12 @@ import org.agrona.LangUtil;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.log.consensus.ConsensusLimits;
+import org.bilbrook.log.consensus.ConsensusProbe;
 import org.bilbrook.log.history.Retention;
 import org.bilbrook.log.history.SegmentExporter;
 import org.bilbrook.log.replica.LogReplica;
+import org.bilbrook.log.storage.Fence;
+import org.bilbrook.log.storage.FenceWriter;
 import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.log.storage.Metadata;
 import org.bilbrook.log.storage.SegmentAllocator;
@@ -34,6 +37,9 @@ public final class SimulatedReplica {
   private LogSettings settings;
   private final int segmentLength;
   private final List<SimulatedNetwork> networks = new ArrayList<>();
+
+  /** Outside the data disk, so it survives its loss. */
+  private final MemoryDisk fenceDisk;
 
   private LogMembership membership;
   private ConsensusLimits limits;
@@ -69,9 +75,10 @@ public final class SimulatedReplica {
         new ConsensusLimits(
             2,
             Math.min(segmentLength / 8, ConsensusLimits.DEFAULTS.fragmentLength()),
-            ConsensusLimits.DEFAULTS.suspensionTimeoutNs());
+            ConsensusLimits.DEFAULTS.demotionTimeoutNs());
     membership = createMembership(name, replicaNames);
     disk = createNewLogDisk();
+    fenceDisk = new MemoryDisk(new Random(0), this::getTimeMs);
   }
 
   private static LogMembership createMembership(String name, List<String> replicaNames) {
@@ -84,7 +91,12 @@ public final class SimulatedReplica {
                         InetSocketAddress.createUnresolved(host, LOG_PORT),
                         InetSocketAddress.createUnresolved(host, HISTORY_PORT)))
             .toList();
-    return new LogMembership("simulated", name, members, Security.PLAIN, _ -> Security.PLAIN);
+    return new LogMembership(
+        "simulated",
+        members.get(replicaNames.indexOf(name)),
+        members,
+        Security.PLAIN,
+        _ -> Security.PLAIN);
   }
 
   /** Loads the disk and starts the log. */
@@ -95,12 +107,16 @@ public final class SimulatedReplica {
         exportDisk == null
             ? null
             : new SegmentExporter(disk, () -> exportDisk, getName(), segmentLength);
+    var fenceWriter =
+        new FenceWriter(
+            Fence.load(fenceDisk, getName()), () -> fenceDisk, getName(), monotonicClock);
     var started =
         new LogReplica(
             membership,
             settings,
             new LogReplica.Environment(
                 disk,
+                fenceWriter,
                 segmentLength,
                 consensusNetwork,
                 diskNetwork,
@@ -123,6 +139,7 @@ public final class SimulatedReplica {
     diskNetwork.addAgent(writer);
     diskNetwork.addAgent(new GuardedAgent(started.getHistoryAgent(), true));
     started.getMaintenanceAgents().forEach(a -> diskNetwork.addAgent(new GuardedAgent(a, true)));
+    diskNetwork.addAgent(new GuardedAgent(fenceWriter, false));
     if (exporter != null) {
       diskNetwork.addAgent(new GuardedAgent(exporter, true));
     }
@@ -242,6 +259,14 @@ public final class SimulatedReplica {
     return replica;
   }
 
+  ConsensusProbe getProbe() {
+    return new ConsensusProbe(replica.getConsensus());
+  }
+
+  public LogMembership.Member getMember() {
+    return membership.local();
+  }
+
   public boolean isRunning() {
     return replica != null;
   }
@@ -273,13 +298,14 @@ public final class SimulatedReplica {
 
     @Override
     public int doWork() {
+      if (agent.roleName().equals(hungAgentName)) {
+        return 0;
+      }
       if (usesDisk) {
         if (agent instanceof LogWriter writer && writeLatencyNs > 0 && !writer.hasPendingWrites()) {
           nextRunNs = simulation.getTimeNs() + writeLatencyNs;
         }
-        if (isDiskHung
-            || agent.roleName().equals(hungAgentName)
-            || simulation.getTimeNs() < nextRunNs) {
+        if (isDiskHung || simulation.getTimeNs() < nextRunNs) {
           return 0;
         }
         nextRunNs =

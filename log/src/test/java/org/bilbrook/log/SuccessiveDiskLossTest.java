@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SuccessiveDiskLossTest {
   private static final int RESTART_DELAY_MS = 700;
 
-  /** A {@code downtimeMs} of 4000 suspends the follower with the old disk. */
+  /** A {@code downtimeMs} of 4000 demotes the follower with the old disk. */
   @ParameterizedTest
   @CsvSource({"500, 0, false", "500, 20, true", "4000, 0, true", "4000, 20, false"})
   void keepsEveryCommitAndResumes(int downtimeMs, int wipeDelayMs, boolean areAllRestarted) {

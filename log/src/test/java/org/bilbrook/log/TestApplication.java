@@ -40,12 +40,6 @@ final class TestApplication implements LogListener {
     return leaderTerm != 0;
   }
 
-  void reportHalt(boolean isHalted) {
-    if (isLeader()) {
-      log.setHalted(isHalted);
-    }
-  }
-
   int poll() {
     return log.poll(this);
   }

@@ -10,19 +10,21 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.MemberRequest;
 import org.bilbrook.log.history.History;
 import org.bilbrook.log.history.Retention;
 import org.bilbrook.log.storage.Epoch;
+import org.bilbrook.log.storage.FenceWriter;
 import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.log.storage.Metadata;
 import org.bilbrook.log.storage.SnapshotWriter;
-import org.bilbrook.log.storage.Suspensions;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.Network;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class Consensus implements Agent {
       LogTail tail,
       LogWriter writer,
       SnapshotWriter snapshotWriter,
+      FenceWriter fenceWriter,
       LogDelivery delivery,
       History history,
       Retention retention,
@@ -50,6 +53,8 @@ public final class Consensus implements Agent {
    * The consensus part of {@link LogStatus}.
    *
    * @param detail why the replica cannot vote or confirm; empty if it can
+   * @param configuration the committed one; null unless this replica has committed as leader
+   * @param pendingChange what a change of the core members waits for on the leader; or empty
    */
   public record Summary(
       LogStatus.Role role,
@@ -60,7 +65,9 @@ public final class Consensus implements Agent {
       long electionCount,
       String detail,
       List<LogStatus.Follower> followers,
-      List<String> unreachableNames) {}
+      List<String> unreachableNames,
+      @Nullable Configuration configuration,
+      String pendingChange) {}
 
   private final Storage storage;
   private final LogTail tail;
@@ -73,6 +80,7 @@ public final class Consensus implements Agent {
   private final Recovery recovery;
   private final MarkerRequests markerRequests;
   private final PeerNetwork peerNetwork;
+  private final PeerDirectory directory;
   private final StallMonitor stalls;
   private final AtomicLong observedPosition = new AtomicLong();
   private final AtomicReference<String> requestedTargetName = new AtomicReference<>("");
@@ -82,6 +90,7 @@ public final class Consensus implements Agent {
   private volatile long lostCommitEpochId;
   private volatile long leaderlessNs;
   private volatile boolean isCommitMissingFromMajority;
+  private @Nullable Configuration peerConfiguration;
   private long observedEpochId;
   private long nextStatusNs;
   private long lastLeaderNs;
@@ -102,25 +111,16 @@ public final class Consensus implements Agent {
     long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(settings.electionTimeoutMs());
     boolean isNewCluster = storage.writer().getDurableMetadata().equals(Metadata.CREATED);
     clock = new ConsensusClock(network.getClock(), electionTimeoutNs, isNewCluster);
-    var peers = new ArrayList<Peer>();
-    membership
-        .getPeers()
-        .forEach(
-            member ->
-                peers.add(
-                    new Peer(
-                        member.name(), peers.size(), membership.getReplicaBit(member.name()))));
     context =
         new ConsensusContext(
             membership,
             limits,
-            membership.getReplicaBit(membership.localName()),
+            Configuration.createInitial(membership.members()),
             random.nextLong(),
-            peers,
-            membership.getQuorumSize(),
+            new ArrayList<>(),
             tail,
             new ConsensusState(storage, membership.getClusterIdentity(), this::endRoles),
-            new RecoveryGate(peers.size()),
+            new RecoveryGate(),
             clock,
             new MessageWriter(),
             random,
@@ -134,6 +134,8 @@ public final class Consensus implements Agent {
     recovery = new Recovery(context, follower, this::createReport);
     markerRequests = new MarkerRequests(context, leader, follower);
     peerNetwork = new PeerNetwork(network, context, new Receiver());
+    directory = new PeerDirectory(context, peerNetwork, leader);
+    directory.updatePeers();
     observedEpochId = context.state().getEpoch().id();
     summary = createSummary();
   }
@@ -145,6 +147,11 @@ public final class Consensus implements Agent {
 
   public MarkerRequests getMarkerRequests() {
     return markerRequests;
+  }
+
+  /** Returns the other replicas that this one connects to. Thread-safe. */
+  public List<LogMembership.Member> getContacts() {
+    return directory.getContacts();
   }
 
   /** Returns the time since this replica started, led or had a live leader. Thread-safe. */
@@ -221,11 +228,6 @@ public final class Consensus implements Agent {
     requestedTargetName.set(targetName);
   }
 
-  /** See {@link org.bilbrook.log.ReplicatedLog#setHalted}. Thread-safe. */
-  public void setHalted(boolean isHalted) {
-    leader.setHalted(isHalted);
-  }
-
   /**
    * Lets this follower stand and grant pre-votes although it hears the leader of {@code term}; 0
    * for none. Thread-safe.
@@ -253,20 +255,20 @@ public final class Consensus implements Agent {
   }
 
   /**
-   * Counts the replica {@code name} as an empty disk until it reports, so that this replica's
-   * recovery gate need not wait for it, and a provisionally suspended replica can substitute for
-   * it. Its process must have ended.
+   * Starts or continues {@code request}, which expires unless it is polled again.
    *
-   * @throws IllegalArgumentException if that replica is connected
+   * @return what the request waits for; empty once it is committed, and every voter is fenced
+   * @throws IllegalArgumentException if the request is refused
    */
-  public void declareLost(String name) {
-    recovery.declareLost(name);
+  public String pollRequest(MemberRequest request) {
+    return leader.pollRequest(request);
   }
 
   @Override
   public int doWork() {
     clock.advanceTime();
     long nowNs = clock.getNowNs();
+    followConfiguration();
     int workCount = peerNetwork.doWork();
     tail.releaseSegments();
     workCount += leader.doWork() + follower.doWork() + forwarder.doWork();
@@ -278,6 +280,8 @@ public final class Consensus implements Agent {
     workCount += recovery.doWork() + election.doWork(isHealthy);
     if (nowNs >= nextStatusNs) {
       nextStatusNs = nowNs + clock.getHeartbeatIntervalNs();
+      directory.updatePeers();
+      raiseFence();
       for (Peer peer : context.peers()) {
         context.messages().sendStatusRequest(peer.outbound, context.gate().getRound());
       }
@@ -293,8 +297,7 @@ public final class Consensus implements Agent {
       isCommitMissingFromMajority =
           summary.leaderName() == null
               && lacksObservedCommit()
-              && new ReportSet(createReport(), context.listPeerReports())
-                  .isCommitMissing(context.quorumSize());
+              && new ReportSet(createReport(), context.listPeerReports()).isCommitMissing();
     }
     return workCount;
   }
@@ -304,12 +307,27 @@ public final class Consensus implements Agent {
     return "consensus";
   }
 
-  RecoveryGate getGate() {
-    return context.gate();
+  ConsensusContext getContext() {
+    return context;
   }
 
   private boolean hasLostCommit() {
     return lostCommitEpochId != 0 && lostCommitEpochId == storage.delivery().getEpoch().id();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each record has its own instance.
+  private void followConfiguration() {
+    if (context.getConfiguration() != peerConfiguration) {
+      peerConfiguration = context.getConfiguration();
+      directory.updatePeers();
+    }
+  }
+
+  private void raiseFence() {
+    Configuration committed = context.getConfigurationAt(tail.getCommitPosition());
+    if (context.state().getEpoch().isCommitted() && committed.fenceNumber() <= committed.number()) {
+      storage.fenceWriter().raiseFence(context.state().getEpoch(), committed.fenceNumber());
+    }
   }
 
   private void updateEpoch() {
@@ -360,7 +378,7 @@ public final class Consensus implements Agent {
     List<StorageHealth> reports = listStorageHealth();
     long[] numbers =
         reports.stream().mapToLong(StorageHealth::firstUnexpiredNumber).sorted().toArray();
-    int index = numbers.length - context.quorumSize();
+    int index = numbers.length - getQuorumSize();
     retention.setMajorityUnexpiredNumber(index < 0 ? 0 : numbers[index]);
     retention.setReportedNumberWithinAge(
         reports.stream()
@@ -380,16 +398,20 @@ public final class Consensus implements Agent {
     return !epoch.equals(Epoch.NONE) && report.epoch().excludesEpoch(epoch.id());
   }
 
-  /**
-   * Returns the state of this replica's files, and of those of the connected peers in its epoch.
-   */
+  /** Returns the state of the files of the connected core members in this epoch. */
   private List<StorageHealth> listStorageHealth() {
+    List<String> coreNames = context.getConfiguration().coreNames();
     return Stream.concat(
-            Stream.of(storage.health().get()),
+            Stream.of(storage.health().get())
+                .filter(_ -> coreNames.contains(context.getLocalName())),
             context.listPeerReports().stream()
-                .filter(report -> !hasOtherEpoch(report))
+                .filter(report -> !hasOtherEpoch(report) && coreNames.contains(report.name()))
                 .map(ReplicaReport::storage))
         .toList();
+  }
+
+  private int getQuorumSize() {
+    return context.getConfiguration().newVoters().quorumSize();
   }
 
   private void endRoles(long newTerm) {
@@ -400,28 +422,29 @@ public final class Consensus implements Agent {
 
   /**
    * Returns the end of the records whose commit can depend on this replica. A leader can still
-   * commit any of its records. A follower confirms only what is durable, and the record that
-   * suspends it carries the position of every commit in which it counted.
+   * commit any of its records, and so can a candidate. A follower confirms only what is durable.
    */
   private long getReportedBoundary() {
-    if (leader.isActive()) {
-      return tail.getEndPosition();
-    }
-    return context.isLocalReplicaSuspended()
-        ? tail.getCommitPosition()
+    return leader.isActive() || election.isCandidate()
+        ? tail.getEndPosition()
         : Math.max(tail.getCommitPosition(), tail.getDurablePosition());
   }
 
+  @SuppressWarnings("ReferenceEquality") // A logged configuration can equal the initial one.
   private ReplicaReport createReport() {
     long boundary = getReportedBoundary();
+    Configuration configuration = context.getConfigurationAt(boundary);
     return new ReplicaReport(
-        context.localBit(),
+        context.getLocalName(),
         context.incarnation(),
         context.state().getEpoch(),
         tail.getLogId(),
         context.state().getTerm(),
         tail.getVersionAt(boundary),
-        context.getSuspensionsAt(boundary),
+        configuration,
+        configuration != context.initialConfiguration(),
+        context.initialConfiguration().coreNames(),
+        context.state().getFence(),
         getObservedPosition(),
         context.state().isIntact(),
         leader.isActive(),
@@ -443,14 +466,16 @@ public final class Consensus implements Agent {
         context.state().getTerm(),
         leaderName,
         context.state().isIntact(),
-        lowSpaceCount > 0 && reachable.size() - lowSpaceCount < context.quorumSize(),
+        lowSpaceCount > 0 && reachable.size() - lowSpaceCount < getQuorumSize(),
         election.getElectionCount(),
         describeProblem(leaderName != null),
         leader.describeFollowers(),
         context.peers().stream()
-            .filter(peer -> peer.report == null)
+            .filter(peer -> peer.report == null && context.getConfiguration().hasMember(peer.name))
             .map(peer -> peer.name)
-            .toList());
+            .toList(),
+        leader.getCommittedConfiguration(),
+        leader.describePendingChange());
   }
 
   private String describeProblem(boolean hasLeader) {
@@ -484,15 +509,17 @@ public final class Consensus implements Agent {
               ? ", which a majority of replicas lacks; see 'bilbrook log recover'"
               : ", which this replica has not received");
     }
-    int suspendedSet = hasLeader ? 0 : Suspensions.getExcludedSet(context.getSuspensions());
-    for (Peer peer : context.peers()) {
-      if ((peer.bit & suspendedSet) != 0) {
-        return "waiting for a majority without " + peer.name + ", which is suspended";
-      }
+    Configuration configuration = context.getConfiguration();
+    List<String> demotedNames = configuration.listDemotedNames();
+    if (demotedNames.contains(context.getLocalName())) {
+      return "demoted until a majority of the other replicas promotes it";
     }
-    return context.isLocalReplicaSuspended()
-        ? "suspended until a majority of the other replicas resumes it"
-        : "";
+    if (!configuration.hasMember(context.getLocalName())) {
+      return "not a replica of configuration " + configuration.number();
+    }
+    return hasLeader || demotedNames.isEmpty()
+        ? ""
+        : "waiting for a majority without " + demotedNames.getFirst() + ", which is demoted";
   }
 
   private LogStatus.Role getRole() {
@@ -533,8 +560,6 @@ public final class Consensus implements Agent {
 
     @Override
     public void onStatusRequest(Peer peer, Connection connection, long round) {
-      // This report can open the peer's gate, and a voter must not be left out of a substitution.
-      peer.isDeclaredLost = false;
       context.messages().sendStatusReport(connection, round, createReport());
     }
 
@@ -546,7 +571,7 @@ public final class Consensus implements Agent {
       }
       peer.report = report;
       peer.lastReportNs = clock.getNowNs();
-      recovery.onReport(peer, round, report);
+      recovery.onReport(round, report);
     }
   }
 }

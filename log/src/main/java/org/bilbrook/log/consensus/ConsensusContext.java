@@ -3,23 +3,25 @@ package org.bilbrook.log.consensus;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.storage.LogTail;
-import org.bilbrook.log.storage.Suspensions;
+import org.bilbrook.log.storage.LoggedConfiguration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the roles of one replica share.
  *
- * @param localBit stands for this replica in a set of replicas
+ * @param initialConfiguration that of the cluster file
  * @param incarnation random for each start; the nonce of the recovery gate
+ * @param peers only {@link PeerDirectory} modifies it
  */
 record ConsensusContext(
     LogMembership membership,
     ConsensusLimits limits,
-    int localBit,
+    Configuration initialConfiguration,
     long incarnation,
     List<Peer> peers,
-    int quorumSize,
     LogTail tail,
     ConsensusState state,
     RecoveryGate gate,
@@ -28,53 +30,25 @@ record ConsensusContext(
     RandomGenerator random,
     Runnable writerWakeup) {
 
-  /** Returns the {@link Suspensions} of the local log. Those of an earlier epoch are void. */
-  int getSuspensions() {
-    return getSuspensionsAt(tail.getEndPosition());
+  /** Returns the configuration of the whole local log; a record applies once it is appended. */
+  Configuration getConfiguration() {
+    return selectConfiguration(tail.getLastConfiguration());
   }
 
-  int getSuspensionsAt(long boundary) {
-    return tail.getVersionAt(boundary).lastTerm() > state.getEpoch().inheritedTerm()
-        ? tail.getSuspensionsAt(boundary)
-        : Suspensions.NONE;
+  Configuration getConfigurationAt(long boundary) {
+    return selectConfiguration(tail.getConfigurationAt(boundary));
   }
 
-  boolean isLocalReplicaSuspended() {
-    return (Suspensions.getExcludedSet(getSuspensions()) & localBit) != 0;
+  String getLocalName() {
+    return membership.localName();
   }
 
-  int getLostSet() {
-    int lostSet = 0;
-    for (int index = 0; index < peers.size(); index++) {
-      lostSet |= peers.get(index).isDeclaredLost ? peers.get(index).bit : 0;
-    }
-    return lostSet;
+  boolean mayStand() {
+    return getConfiguration().isCandidate(getLocalName());
   }
 
-  /** With five replicas, a substituted quorum can omit a voter, which loses commits. */
-  boolean supportsSubstitution() {
-    return peers.size() == 2;
-  }
-
-  void clearLostSet() {
-    peers.forEach(peer -> peer.isDeclaredLost = false);
-  }
-
-  /**
-   * Returns whether this replica and {@code peerSet} are a majority in which provisionally
-   * suspended replicas substitute for lost ones. It can elect and resume, but not commit. It must
-   * include every other replica, or one of those could confirm the suspension to a recovery gate.
-   */
-  boolean isSubstitutedQuorum(int peerSet) {
-    int lostSet = getLostSet();
-    if (lostSet == 0 || !supportsSubstitution()) {
-      return false;
-    }
-    int suspensions = getSuspensions();
-    int coveredSet = localBit | peerSet | lostSet | Suspensions.getExcludedSet(suspensions);
-    return Suspensions.isProvisional(suspensions)
-        && Integer.bitCount(coveredSet) > peers.size()
-        && Integer.bitCount(peerSet) + 1 >= quorumSize;
+  @Nullable Peer findPeer(@Nullable String name) {
+    return peers.stream().filter(peer -> peer.name.equals(name)).findFirst().orElse(null);
   }
 
   boolean isAnyPeerLeading() {
@@ -84,5 +58,12 @@ record ConsensusContext(
   /** Returns the latest report of each connected peer. */
   List<ReplicaReport> listPeerReports() {
     return peers.stream().map(peer -> peer.report).filter(Objects::nonNull).toList();
+  }
+
+  /** A configuration of an earlier epoch is void. */
+  private Configuration selectConfiguration(@Nullable LoggedConfiguration logged) {
+    return logged != null && logged.term() > state.getEpoch().inheritedTerm()
+        ? logged.configuration()
+        : initialConfiguration;
   }
 }

@@ -7,13 +7,12 @@ import java.util.concurrent.TimeUnit;
  *
  * @param flowCount the connections over which a replica spreads its requests to one peer
  * @param fragmentLength the most bytes of one request that take the same flow together
- * @param suspensionTimeoutNs silence after which the leader suspends a replica
+ * @param demotionTimeoutNs silence after which the leader demotes a replica
  */
-public record ConsensusLimits(int flowCount, int fragmentLength, long suspensionTimeoutNs) {
+public record ConsensusLimits(int flowCount, int fragmentLength, long demotionTimeoutNs) {
   /**
    * Four flows of 40 MB/s, the slowest seen between cloud hosts, carry the peak of 105 MB/s. The
-   * timeout is longer than most pauses, since a suspended replica cannot replace one that fails
-   * next.
+   * timeout is longer than most pauses, since a demoted replica cannot replace one that fails next.
    */
   public static final ConsensusLimits DEFAULTS =
       new ConsensusLimits(4, 32 << 10, TimeUnit.MILLISECONDS.toNanos(2500));

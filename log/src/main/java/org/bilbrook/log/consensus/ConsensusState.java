@@ -1,7 +1,10 @@
 package org.bilbrook.log.consensus;
 
 import java.util.function.LongConsumer;
+import org.bilbrook.log.history.History;
 import org.bilbrook.log.storage.Epoch;
+import org.bilbrook.log.storage.Fence;
+import org.bilbrook.log.storage.FenceWriter;
 import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.log.storage.Metadata;
@@ -12,6 +15,8 @@ final class ConsensusState {
   private final Runnable writerWakeup;
   private final LongConsumer termListener;
   private final LogDelivery delivery;
+  private final FenceWriter fenceWriter;
+  private final History history;
   private final String clusterIdentity;
   private Epoch epoch;
   private long term;
@@ -23,6 +28,8 @@ final class ConsensusState {
     writer = storage.writer();
     writerWakeup = storage.writerWakeup();
     delivery = storage.delivery();
+    history = storage.history();
+    fenceWriter = storage.fenceWriter();
     this.clusterIdentity = clusterIdentity;
     this.termListener = termListener;
     term = writer.getDurableMetadata().term();
@@ -42,6 +49,14 @@ final class ConsensusState {
       delivery.setEpoch(newEpoch);
       storeMetadata();
     }
+  }
+
+  boolean isHistoryComplete() {
+    return history.isComplete();
+  }
+
+  Fence getFence() {
+    return fenceWriter.getDurableFence();
   }
 
   long getTerm() {

@@ -1,8 +1,8 @@
 package org.bilbrook.log.consensus;
 
-import org.bilbrook.log.storage.LogTail;
+import java.util.HashSet;
+import java.util.Set;
 import org.bilbrook.log.storage.LogVersion;
-import org.bilbrook.log.storage.Suspensions;
 import org.bilbrook.protocol.sbe.log.VoteKind;
 import org.bilbrook.protocol.sbe.log.VoteReplyDecoder;
 import org.bilbrook.protocol.sbe.log.VoteResult;
@@ -24,8 +24,9 @@ final class Election {
   private final Leader leader;
   private final Follower follower;
 
-  private int preVoters;
-  private int voters;
+  private final Set<String> preVoters = new HashSet<>();
+  private final Set<String> voters = new HashSet<>();
+
   private boolean isPreVoting;
   private boolean isCandidate;
   private boolean isEligible;
@@ -81,7 +82,7 @@ final class Election {
 
   /** Runs the timers. A replica whose disk or application is stalled is not {@code isHealthy}. */
   int doWork(boolean isHealthy) {
-    isEligible = isHealthy && context.gate().isOpen();
+    isEligible = isHealthy && context.gate().isOpen() && context.mayStand();
     if (pendingGrantee != null && state.isTermDurable()) {
       sendReply(pendingGrantee, VoteKind.VOTE, state.getTerm(), true);
       pendingGrantee = null;
@@ -92,7 +93,7 @@ final class Election {
         && clock.getNowNs() >= Math.min(clock.getBacklogDeadlineNs(), transferDeadlineNs)) {
       boolean isConnected = !transferConnection.isClosed();
       transferConnection = null;
-      if (isEligible && isConnected && !context.isLocalReplicaSuspended()) {
+      if (isEligible && isConnected) {
         startElection();
         return 1;
       }
@@ -107,21 +108,19 @@ final class Election {
       isCandidate = false;
       return 0;
     }
-    if (isCandidate && isMajority(voters) && state.isTermDurable()) {
+    if (isCandidate && context.getConfiguration().hasQuorum(voters) && state.isTermDurable()) {
       isCandidate = false;
       leader.startTerm();
       return 1;
     }
-    if (isPreVoting && isMajority(preVoters)) {
+    if (isPreVoting && context.mayStand() && context.getConfiguration().hasQuorum(preVoters)) {
       startElection();
       return 1;
     }
-    if (isEligible
-        && clock.getNowNs() >= nextAttemptNs
-        && state.isTermDurable()
-        && !context.isLocalReplicaSuspended()) {
+    if (isEligible && clock.getNowNs() >= nextAttemptNs && state.isTermDurable()) {
       isPreVoting = true;
-      preVoters = 0;
+      preVoters.clear();
+      preVoters.add(context.getLocalName());
       requestVotes(VoteKind.PRE_VOTE, state.getTerm() + 1);
       postponeAttempt(clock.getHeartbeatIntervalNs() / 2);
       return 1;
@@ -148,7 +147,7 @@ final class Election {
       return;
     }
     int comparison = version.compareTo(context.tail().getVersion());
-    boolean isAcceptable = isLogSufficient(version) && context.gate().permitsVote(version);
+    boolean isAcceptable = comparison >= 0 && context.gate().permitsVote(version);
     if (kind == VoteKind.PRE_VOTE) {
       boolean hasPriority =
           isPreVoting
@@ -184,9 +183,9 @@ final class Election {
       return;
     }
     if (reply.kind() == VoteKind.PRE_VOTE && reply.requestTerm() == state.getTerm() + 1) {
-      preVoters |= voter.bit;
+      preVoters.add(voter.name);
     } else if (reply.kind() == VoteKind.VOTE && reply.requestTerm() == state.getTerm()) {
-      voters |= voter.bit;
+      voters.add(voter.name);
     }
   }
 
@@ -194,7 +193,8 @@ final class Election {
     state.observeTerm(state.getTerm() + 1);
     state.spendVote();
     isCandidate = true;
-    voters = 0;
+    voters.clear();
+    voters.add(context.getLocalName());
     electionCount++;
     requestVotes(VoteKind.VOTE, state.getTerm());
   }
@@ -230,22 +230,5 @@ final class Election {
   private boolean hasLiveLeader() {
     return leader.isActive()
         || (follower.getLiveLeader() != null && state.getTerm() != suspectedTerm);
-  }
-
-  private boolean isMajority(int peerSet) {
-    int countedSet = peerSet & ~Suspensions.getExcludedSet(context.getSuspensions());
-    return Integer.bitCount(countedSet) + 1 >= context.quorumSize()
-        || context.isSubstitutedQuorum(peerSet);
-  }
-
-  /**
-   * A suspended replica cannot stand, so it must not block the others with records that it does not
-   * know to be committed.
-   */
-  private boolean isLogSufficient(LogVersion candidateVersion) {
-    LogTail tail = context.tail();
-    return context.isLocalReplicaSuspended()
-        ? candidateVersion.isAtLeast(tail.getVersionAt(tail.getCommitPosition()))
-        : candidateVersion.isAtLeast(tail.getVersion());
   }
 }

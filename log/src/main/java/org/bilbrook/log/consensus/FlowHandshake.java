@@ -13,10 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Opens a flow between replicas. No term or vote crosses it unless both name the same cluster and
- * replica set.
- */
+/** Opens a flow between replicas. No term or vote crosses it unless both name the same cluster. */
 final class FlowHandshake {
   private static final Logger LOGGER = LoggerFactory.getLogger(FlowHandshake.class);
 

@@ -118,7 +118,6 @@ final class Follower {
     state.setEpoch(state.getEpoch().isCommitted() ? epoch.asCommitted() : epoch);
     LOGGER.info("Following {} in term {} from {}", peer.name, term, tail.getVersion());
     leader = peer;
-    context.clearLostSet();
     connection = source;
     lastMessageNs = clock.getNowNs();
     announcedLimit = 0;
@@ -185,7 +184,6 @@ final class Follower {
       source.close("replication continued without a probe");
       return false;
     }
-    context.clearLostSet();
     clock.recordGap(clock.getNowNs() - lastMessageNs);
     lastMessageNs = clock.getNowNs();
     return true;

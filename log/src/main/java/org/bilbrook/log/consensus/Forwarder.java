@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies a better log between replicas that have no leader, because its holder may be unable to
  * stand or to reach a majority. Nobody counts the copy as a confirmation, and the source keeps no
- * state. model/recovery-gate.pml checks the rule.
+ * state. model/membership.pml checks the rule.
  */
 final class Forwarder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Forwarder.class);

@@ -1,11 +1,12 @@
 package org.bilbrook.log.consensus;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.MemberRequest;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.protocol.sbe.log.AppendReplyDecoder;
@@ -27,9 +28,9 @@ final class Leader {
   private final ConsensusContext context;
   private final LogTail tail;
   private final ConsensusClock clock;
-  private final Replicator[] replicators;
+  private final List<Replicator> replicators = new ArrayList<>();
   private final Quorum quorum;
-  private final SuspensionPolicy suspensionPolicy;
+  private final Reconfigurer reconfigurer;
 
   private boolean isActive;
 
@@ -50,10 +51,17 @@ final class Leader {
     this.context = context;
     tail = context.tail();
     clock = context.clock();
-    replicators =
-        context.peers().stream().map(p -> new Replicator(context, p)).toArray(Replicator[]::new);
     quorum = new Quorum(context, replicators);
-    suspensionPolicy = new SuspensionPolicy(context, quorum);
+    reconfigurer = new Reconfigurer(context, quorum, replicators);
+  }
+
+  void addPeer(Peer peer) {
+    replicators.add(new Replicator(context, peer));
+    replicators.getLast().startTerm();
+  }
+
+  void removePeer(Peer peer) {
+    replicators.removeIf(replicator -> replicator.getPeer().equals(peer));
   }
 
   boolean isActive() {
@@ -65,9 +73,28 @@ final class Leader {
     return isActive && termStartPosition > 0 && transferTarget == null;
   }
 
-  /** See {@link SuspensionPolicy#setHalted}. */
-  void setHalted(boolean isHalted) {
-    suspensionPolicy.setHalted(isHalted);
+  /** See {@link Consensus#pollRequest}. */
+  String pollRequest(MemberRequest request) {
+    if (!canAppendMarker()) {
+      return context.getLocalName() + " does not lead";
+    }
+    String obstacle = reconfigurer.pollRequest(request);
+    if (obstacle.equals(ChangePlanner.TRANSFER_OBSTACLE)
+        && replicators.stream().anyMatch(this::canLead)) {
+      startTransfer("");
+    }
+    return obstacle;
+  }
+
+  String describePendingChange() {
+    return isActive ? reconfigurer.describePendingChange() : "";
+  }
+
+  /** Returns the committed configuration, or null unless this replica has committed as leader. */
+  @Nullable Configuration getCommittedConfiguration() {
+    return isActive && termStartPosition > 0 && tail.getCommitPosition() >= termStartPosition
+        ? context.getConfigurationAt(tail.getCommitPosition())
+        : null;
   }
 
   void startTerm() {
@@ -118,7 +145,7 @@ final class Leader {
    */
   void startTransfer(String targetName) {
     transferTarget =
-        Arrays.stream(replicators)
+        replicators.stream()
             .filter(r -> targetName.isEmpty() || r.getPeer().name.equals(targetName))
             .filter(this::canLead)
             .max(
@@ -150,10 +177,11 @@ final class Leader {
 
   /** Resigns if others can do better, and otherwise appends what is due. */
   void superviseTerm(StallMonitor stalls) {
+    replicators.forEach(replicator -> replicator.checkProgress(previousCommitPosition));
     previousCommitPosition = tail.getCommitPosition();
     long durablePosition = tail.getDurablePosition();
     long bestMatchPosition =
-        Arrays.stream(replicators)
+        replicators.stream()
             .mapToLong(Replicator::getMatchPosition)
             .reduce(tail.getCommitPosition(), Math::max);
     // A positive lag shows that a follower's disk works. Two segments of it mean that the tail is
@@ -167,7 +195,7 @@ final class Leader {
       resignLeadership("the application has stalled");
     } else if (stalls.isSnapshotStalled()) {
       resignLeadership("no snapshot can be stored");
-    } else if (Arrays.stream(replicators)
+    } else if (replicators.stream()
         .anyMatch(r -> r.getAdmissionDelayNs() >= stalls.getTimeoutNs())) {
       resignLeadership(
           "a restarted replica is needed for a majority, and can join only without a leader");
@@ -176,7 +204,7 @@ final class Leader {
         && durablePosition == tail.getEndPosition()) {
       tail.appendMarker(false); // Shows whether the followers' disks work.
     } else if (canAppendMarker()) {
-      suspensionPolicy.updateSuspensions();
+      reconfigurer.updateConfiguration();
       recordIdleCommit();
     }
   }
@@ -228,7 +256,7 @@ final class Leader {
     if (!isActive) {
       return 0;
     }
-    if (termStartPosition == 0 && suspensionPolicy.startTerm()) {
+    if (termStartPosition == 0 && reconfigurer.startTerm()) {
       termStartPosition = tail.getEndPosition();
     }
     if (!quorum.hasRepliedSince(
@@ -240,8 +268,9 @@ final class Leader {
       return 0;
     }
     int workCount = advanceCommit();
-    for (Replicator replicator : replicators) {
-      workCount += replicator.doWork();
+    for (int index = 0; index < replicators.size(); index++) {
+      Replicator replicator = replicators.get(index);
+      workCount += replicator.doWork(reconfigurer.getSendLimit(replicator.getPeer()));
     }
     if (transferTarget != null) {
       continueTransfer(transferTarget);
@@ -250,45 +279,56 @@ final class Leader {
   }
 
   void onDisconnected(Peer peer) {
-    replicators[peer.index].resetStream();
+    if (!peer.isRemoved) {
+      getReplicator(peer).resetStream();
+    }
   }
 
   void onProbeReply(Peer peer, ProbeReplyDecoder reply) {
     if (isActive && reply.term() == context.state().getTerm()) {
-      replicators[peer.index].onProbeReply(reply);
+      getReplicator(peer).onProbeReply(reply);
     }
   }
 
   void onAppendReply(Peer peer, AppendReplyDecoder reply) {
     context.state().observeTerm(reply.term());
     if (isActive && reply.term() == context.state().getTerm()) {
-      replicators[peer.index].onAppendReply(reply.durablePosition(), reply.limitPosition());
+      getReplicator(peer).onAppendReply(reply.durablePosition(), reply.limitPosition());
     }
   }
 
   List<LogStatus.Follower> describeFollowers() {
     var followers = new ArrayList<LogStatus.Follower>();
-    for (Replicator replicator : isActive ? replicators : new Replicator[0]) {
+    for (Replicator replicator : isActive ? replicators : List.<Replicator>of()) {
       Peer peer = replicator.getPeer();
       followers.add(
           new LogStatus.Follower(
               peer.name,
               peer.outbound != null,
               replicator.getMatchPosition(),
-              peer.report != null && peer.report.isRestored(),
+              peer.report != null
+                  && peer.report.isRestored()
+                  && !context.getConfiguration().listDemotedNames().contains(peer.name),
               peer.isSpaceLow()));
     }
     return followers;
   }
 
+  private Replicator getReplicator(Peer peer) {
+    int index = 0;
+    while (!replicators.get(index).getPeer().equals(peer)) {
+      index++;
+    }
+    return replicators.get(index);
+  }
+
   private int advanceCommit() {
-    long position = quorum.findDurablePosition(0);
+    long position = quorum.findDurablePosition();
     // Records of earlier terms commit only through one of this term (Raft, section 5.4.2).
     if (position < termStartPosition || position <= tail.getCommitPosition()) {
       return 0;
     }
     tail.advanceCommit(position);
-    context.clearLostSet();
     return 1;
   }
 
@@ -313,7 +353,7 @@ final class Leader {
   private boolean canLead(Replicator replicator) {
     Peer peer = replicator.getPeer();
     return replicator.isStreaming()
-        && (peer.bit & quorum.getExcludedSet()) == 0
+        && context.getConfiguration().isCandidate(peer.name)
         && peer.report != null
         && peer.report.canLead();
   }

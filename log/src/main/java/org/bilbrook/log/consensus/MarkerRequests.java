@@ -1,6 +1,7 @@
 package org.bilbrook.log.consensus;
 
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.bilbrook.log.storage.MarkerState;
 import org.bilbrook.transport.Connection;
 
@@ -18,8 +19,8 @@ public final class MarkerRequests {
   private final Leader leader;
   private final Follower follower;
 
-  /** The last marker that this replica has appended for each peer, and lastly for itself. */
-  private final Marker[] appendedMarkers;
+  /** The last marker that this replica has appended for each replica, by name. */
+  private final Map<String, Marker> appendedMarkers = new HashMap<>();
 
   private volatile long latestRequestId = Marker.NONE.requestId;
   private volatile Marker committedMarker = Marker.NONE;
@@ -28,8 +29,6 @@ public final class MarkerRequests {
     this.context = context;
     this.leader = leader;
     this.follower = follower;
-    appendedMarkers = new Marker[context.peers().size() + 1];
-    Arrays.fill(appendedMarkers, Marker.NONE);
   }
 
   /**
@@ -52,17 +51,16 @@ public final class MarkerRequests {
       return;
     }
     Peer liveLeader = follower.getLiveLeader();
-    int localIndex = appendedMarkers.length - 1;
     if (liveLeader != null) {
       context.messages().sendMarkerRequest(liveLeader.outbound, requestId);
-    } else if (tryCommitMarker(localIndex, requestId)) {
-      committedMarker = appendedMarkers[localIndex];
+    } else if (tryCommitMarker(context.getLocalName(), requestId)) {
+      committedMarker = getMarker(context.getLocalName());
     }
   }
 
   void onRequest(Peer peer, Connection connection, long requestId) {
-    if (tryCommitMarker(peer.index, requestId)) {
-      Marker marker = appendedMarkers[peer.index];
+    if (tryCommitMarker(peer.name, requestId)) {
+      Marker marker = getMarker(peer.name);
       context.messages().sendMarkerReply(connection, requestId, marker.term, marker.position);
     }
   }
@@ -74,20 +72,24 @@ public final class MarkerRequests {
     }
   }
 
+  private Marker getMarker(String requesterName) {
+    return appendedMarkers.getOrDefault(requesterName, Marker.NONE);
+  }
+
   /** As leader, appends one marker for each request and term, and returns whether it committed. */
-  private boolean tryCommitMarker(int requesterIndex, long requestId) {
+  private boolean tryCommitMarker(String requesterName, long requestId) {
     if (!leader.canAppendMarker()) {
       return false;
     }
     long term = context.state().getTerm();
-    Marker marker = appendedMarkers[requesterIndex];
+    Marker marker = getMarker(requesterName);
     if (marker.requestId == requestId && marker.term == term) {
       return context.tail().getCommitPosition() > marker.position;
     }
     // The sequencer's thread may append at this position first. Its entry proves as much.
     long position = context.tail().getEndPosition();
     if (context.tail().appendMarker(false)) {
-      appendedMarkers[requesterIndex] = new Marker(requestId, term, position);
+      appendedMarkers.put(requesterName, new Marker(requestId, term, position));
       context.writerWakeup().run();
     }
     return false;

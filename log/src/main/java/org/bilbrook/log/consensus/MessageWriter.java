@@ -3,6 +3,7 @@ package org.bilbrook.log.consensus;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.bilbrook.log.storage.ConfigurationCodec;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogVersion;
@@ -70,7 +71,8 @@ final class MessageWriter {
         .observedPosition(report.observedPosition())
         .damagedSegment(report.storage().damagedSegmentNumber())
         .logId(report.logId())
-        .suspensions(report.suspensions())
+        .fenceEpochId(report.fence().epochId())
+        .fenceNumber(report.fence().minimumNumber())
         .firstUnexpiredSegment(report.storage().firstUnexpiredNumber())
         .retentionAgeNs(report.storage().retentionAgeNs())
         .firstSegmentWithinAge(report.storage().firstNumberWithinAge())
@@ -80,10 +82,15 @@ final class MessageWriter {
         .leader(report.isLeader())
         .voter(report.isVoter())
         .stalled(report.isStalled())
+        .loggedConfiguration(report.hasLoggedConfiguration())
         .lostCommit(report.hasLostCommit())
         .historyComplete(report.storage().isHistoryComplete())
         .spaceLow(report.storage().isSpaceLow());
     encodeEpoch(statusReport.epoch(), report.epoch());
+    byte[] configuration = ConfigurationCodec.encodeConfiguration(report.configuration());
+    statusReport
+        .putConfiguration(configuration, 0, configuration.length)
+        .initialVoters(String.join(" ", report.initialVoterNames()));
     sendReply(connection, statusReport);
   }
 

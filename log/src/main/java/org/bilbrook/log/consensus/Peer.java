@@ -1,21 +1,22 @@
 package org.bilbrook.log.consensus;
 
+import org.bilbrook.log.LogMembership.Member;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** Another replica: the streams to and from it, and its latest report. */
 final class Peer {
+  final Member member;
   final String name;
-  final int index;
-
-  /** Stands for the peer in a set of replicas. */
-  final int bit;
 
   /** Carries this replica's requests. */
   @Nullable StripedSender outbound;
 
   /** The first flow of the peer's requests, which carries the replies. */
   @Nullable Connection inbound;
+
+  /** Joins the flows of the peer's requests. */
+  @Nullable StripedReceiver receiver;
 
   /** The length of the peer's stream of requests that has arrived without a gap. */
   long inboundOffset;
@@ -25,19 +26,16 @@ final class Peer {
 
   long lastReportNs;
 
-  /**
-   * Whether the operator has declared the peer lost. That ends when the peer reports or requests a
-   * report, and when this replica follows a leader or commits as one.
-   */
-  boolean isDeclaredLost;
-
-  /** How the peer's cluster or replica set differed in its last hello; empty if it did not. */
+  /** How the peer's cluster differed in its last hello; empty if it did not. */
   String refusal = "";
 
-  Peer(String name, int index, int bit) {
-    this.name = name;
-    this.index = index;
-    this.bit = bit;
+  /** Whether this is no longer a peer, and its connections are closing. */
+  boolean isRemoved;
+
+  Peer(Member member, long nowNs) {
+    this.member = member;
+    name = member.name();
+    lastReportNs = nowNs;
   }
 
   boolean isSpaceLow() {

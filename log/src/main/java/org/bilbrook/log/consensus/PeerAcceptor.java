@@ -1,6 +1,5 @@
 package org.bilbrook.log.consensus;
 
-import java.util.List;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.bilbrook.log.LogMessages;
@@ -15,42 +14,44 @@ import org.jspecify.annotations.Nullable;
 
 /** Maintains {@link Peer#inbound}, and joins each peer's flows into its one stream of requests. */
 final class PeerAcceptor implements Acceptor {
-  private final List<Peer> peers;
+  private final ConsensusContext context;
   private final FlowHandshake handshake;
   private final int fragmentLength;
   private final Function<Peer, ConnectionHandler> handlerFactory;
-  private final @Nullable StripedReceiver[] streams;
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private final FragmentDecoder fragment = new FragmentDecoder();
 
   /** Creates an acceptor; a handler gets its peer's requests, and the end of each stream. */
   PeerAcceptor(
-      List<Peer> peers,
+      ConsensusContext context,
       FlowHandshake handshake,
-      int fragmentLength,
       Function<Peer, ConnectionHandler> handlerFactory) {
-    this.peers = peers;
+    this.context = context;
     this.handshake = handshake;
-    this.fragmentLength = fragmentLength;
+    fragmentLength = context.limits().fragmentLength();
     this.handlerFactory = handlerFactory;
-    streams = new StripedReceiver[peers.size()];
   }
 
   @Override
   public ConnectionHandler accept(Connection connection) {
-    for (Peer peer : peers) {
-      if (peer.name.equals(connection.getPeerName())) {
-        return new FlowHandler(peer);
-      }
+    Peer peer = context.findPeer(connection.getPeerName());
+    if (peer != null) {
+      return new FlowHandler(peer);
     }
-    handshake.sendHello(connection, 0, 0); // Lets the other node name the difference.
-    connection.closeAfterFlush("'" + connection.getPeerName() + "' is not a replica");
+    connection.close("'" + connection.getPeerName() + "' is not a replica");
     return (_, _, _, _, _) -> {};
+  }
+
+  void closeStream(Peer peer) {
+    if (peer.receiver != null) {
+      peer.receiver.close(peer.name + " is not a replica");
+    }
   }
 
   int doWork() {
     int workCount = 0;
-    for (StripedReceiver stream : streams) {
+    for (int index = 0; index < context.peers().size(); index++) {
+      StripedReceiver stream = context.peers().get(index).receiver;
       workCount += stream == null ? 0 : stream.doWork();
     }
     return workCount;
@@ -70,6 +71,10 @@ final class PeerAcceptor implements Acceptor {
     @Override
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      if (peer.isRemoved) {
+        connection.close(peer.name + " is not a replica");
+        return;
+      }
       if (stream == null) {
         joinStream(connection, handshake.verifyHello(peer, buffer, offset, length));
         return;
@@ -98,7 +103,7 @@ final class PeerAcceptor implements Acceptor {
         stream.close(reason);
         if (connection.equals(peer.inbound)) {
           peer.inbound = null;
-          streams[peer.index] = null;
+          peer.receiver = null;
         }
         requestHandler.onClosed(connection, reason);
       }
@@ -110,14 +115,14 @@ final class PeerAcceptor implements Acceptor {
         connection.closeAfterFlush(peer.refusal);
         return;
       }
-      StripedReceiver current = streams[peer.index];
+      StripedReceiver current = peer.receiver;
       flowIndex = hello.flowIndex();
       if (flowIndex == 0) {
         if (current != null) {
           current.close("replaced by a newer connection");
         }
         stream = new StripedReceiver(hello.streamId(), fragmentLength, connection, requestHandler);
-        streams[peer.index] = stream;
+        peer.receiver = stream;
         peer.inbound = connection;
       } else if (current != null && current.getStreamId() == hello.streamId()) {
         stream = current;

@@ -45,13 +45,23 @@ final class PeerDialer {
       links[index] =
           new ReconnectingLink(
               network,
-              membership.getPeers().get(peer.index).logAddress(),
+              peer.member.logAddress(),
               membership.clientSecurity().apply(peer.name),
               new FlowHandler(index));
       links[index].setConnectTimeoutNs(timeoutNs);
     }
     // A stalled flow also stops the replies, which all return on the first.
     links[0].setIdleTimeoutNs(timeoutNs);
+  }
+
+  boolean hasPeer(Peer other) {
+    return peer.equals(other);
+  }
+
+  void close() {
+    for (ReconnectingLink link : links) {
+      link.close();
+    }
   }
 
   int doWork() {

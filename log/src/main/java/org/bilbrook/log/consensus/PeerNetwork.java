@@ -1,11 +1,14 @@
 package org.bilbrook.log.consensus;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogMessages;
+import org.bilbrook.log.storage.ConfigurationCodec;
 import org.bilbrook.log.storage.Epoch;
+import org.bilbrook.log.storage.Fence;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.log.storage.Snapshot;
 import org.bilbrook.protocol.FormatException;
@@ -58,7 +61,10 @@ final class PeerNetwork {
   }
 
   private final Receiver receiver;
-  private final PeerDialer[] dialers;
+  private final Network network;
+  private final ConsensusContext context;
+  private final FlowHandshake handshake;
+  private final List<PeerDialer> dialers = new ArrayList<>();
   private final PeerAcceptor acceptor;
   private final MessageHeaderDecoder header = new MessageHeaderDecoder();
   private final StatusRequestDecoder statusRequest = new StatusRequestDecoder();
@@ -82,26 +88,30 @@ final class PeerNetwork {
   PeerNetwork(Network network, ConsensusContext context, Receiver receiver) {
     this.receiver = receiver;
     LogMembership membership = context.membership();
-    var handshake = new FlowHandshake(membership.getClusterIdentity());
-    dialers =
-        context.peers().stream()
-            .map(
-                peer ->
-                    new PeerDialer(network, context, peer, handshake, new PeerHandler(peer, true)))
-            .toArray(PeerDialer[]::new);
-    acceptor =
-        new PeerAcceptor(
-            context.peers(),
-            handshake,
-            context.limits().fragmentLength(),
-            peer -> new PeerHandler(peer, false));
-    network.listen(membership.getLocalMember().logAddress(), membership.serverSecurity(), acceptor);
+    this.network = network;
+    this.context = context;
+    handshake = new FlowHandshake(membership.describeCluster());
+    acceptor = new PeerAcceptor(context, handshake, peer -> new PeerHandler(peer, false));
+    network.listen(membership.local().logAddress(), membership.serverSecurity(), acceptor);
+  }
+
+  void addPeer(Peer peer) {
+    dialers.add(new PeerDialer(network, context, peer, handshake, new PeerHandler(peer, true)));
+  }
+
+  void removePeer(Peer peer) {
+    peer.isRemoved = true;
+    PeerDialer dialer = dialers.stream().filter(it -> it.hasPeer(peer)).findFirst().orElseThrow();
+    dialers.remove(dialer);
+    dialer.close();
+    acceptor.closeStream(peer);
+    context.gate().removeReport(peer.name);
   }
 
   int doWork() {
     int workCount = acceptor.doWork();
-    for (PeerDialer dialer : dialers) {
-      workCount += dialer.doWork();
+    for (int index = 0; index < dialers.size(); index++) {
+      workCount += dialers.get(index).doWork();
     }
     return workCount;
   }
@@ -189,7 +199,7 @@ final class PeerNetwork {
               .onAppendReply(peer, appendReply.wrapAndApplyHeader(buffer, offset, header));
       case StatusReportDecoder.TEMPLATE_ID -> {
         statusReport.wrapAndApplyHeader(buffer, offset, header);
-        receiver.onStatusReport(peer, statusReport.round(), decodeReport(peer));
+        receiver.onStatusReport(peer, statusReport.round(), decodeReport(peer, length));
       }
       case MarkerReplyDecoder.TEMPLATE_ID -> {
         markerReply.wrapAndApplyHeader(buffer, offset, header);
@@ -212,16 +222,21 @@ final class PeerNetwork {
     }
   }
 
-  private ReplicaReport decodeReport(Peer peer) {
+  private ReplicaReport decodeReport(Peer peer, int length) {
+    byte[] configuration = new byte[Math.min(statusReport.configurationLength(), length)];
+    statusReport.getConfiguration(configuration, 0, configuration.length);
     ReplicaFlagsDecoder flags = statusReport.flags();
     return new ReplicaReport(
-        peer.bit,
+        peer.name,
         statusReport.incarnation(),
         decodeEpoch(statusReport.epoch()),
         statusReport.logId(),
         statusReport.term(),
         new LogVersion(statusReport.lastTerm(), statusReport.endPosition()),
-        statusReport.suspensions(),
+        ConfigurationCodec.decodeConfiguration(configuration),
+        flags.loggedConfiguration(),
+        List.of(statusReport.initialVoters().split(" ", -1)),
+        new Fence(statusReport.fenceEpochId(), statusReport.fenceNumber()),
         statusReport.observedPosition(),
         flags.intact(),
         flags.leader(),
@@ -268,6 +283,9 @@ final class PeerNetwork {
     @Override
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      if (peer.isRemoved) {
+        return;
+      }
       if (isOutbound) {
         dispatchReply(peer, buffer, offset, length);
       } else {
@@ -280,6 +298,7 @@ final class PeerNetwork {
       if (isOutbound) {
         LOGGER.info("The connection to {} closed: {}", peer.name, reason);
         peer.report = null;
+        context.gate().removeReport(peer.name);
         receiver.getLeader().onDisconnected(peer);
       } else {
         if (connection.equals(peer.inbound)) {

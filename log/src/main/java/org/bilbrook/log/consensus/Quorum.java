@@ -1,68 +1,64 @@
 package org.bilbrook.log.consensus;
 
-import java.util.Arrays;
-import org.bilbrook.log.storage.LogTail;
-import org.bilbrook.log.storage.Suspensions;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.bilbrook.log.Configuration;
+import org.bilbrook.log.VoterSet;
 
-/** The leader's majorities, in which a suspended replica never counts. */
+/** The leader's quorums. Its last configuration decides, also for earlier records. */
 final class Quorum {
   private final ConsensusContext context;
-  private final Replicator[] replicators;
-  private final long[] matchPositions;
+  private final List<Replicator> replicators;
 
-  Quorum(ConsensusContext context, Replicator[] replicators) {
+  Quorum(ConsensusContext context, List<Replicator> replicators) {
     this.context = context;
     this.replicators = replicators;
-    matchPositions = new long[replicators.length + 1];
   }
 
-  /**
-   * Returns the position that is durable on a majority without the replicas in {@code ignoredSet}.
-   * A resumed replica counts only from the record that completes its resumption: while its log ends
-   * before that record, it does not report what it has confirmed.
-   */
-  long findDurablePosition(int ignoredSet) {
-    LogTail tail = context.tail();
-    int excludedSet = getExcludedSet() | ignoredSet;
-    long position = findMajorityPosition(excludedSet);
-    if (position <= tail.getCommitPosition()) {
-      return position;
-    }
-    int resumedSet = Suspensions.getExcludedSet(tail.getSuspensionsAt(position)) & ~excludedSet;
-    return resumedSet == 0 ? position : findMajorityPosition(excludedSet | resumedSet);
+  /** Returns the position that is durable on a quorum of both voter sets. */
+  long findDurablePosition() {
+    return findJointValue(context.tail().getDurablePosition(), Replicator::getMatchPosition);
   }
 
-  private long findMajorityPosition(int excludedSet) {
-    for (int index = 0; index < replicators.length; index++) {
-      Replicator replicator = replicators[index];
-      matchPositions[index] =
-          (replicator.getPeer().bit & excludedSet) == 0 ? replicator.getMatchPosition() : 0;
-    }
-    matchPositions[replicators.length] = context.tail().getDurablePosition();
-    Arrays.sort(matchPositions);
-    return matchPositions[matchPositions.length - context.quorumSize()];
+  long findDurablePosition(VoterSet voters) {
+    return findValue(voters, context.tail().getDurablePosition(), Replicator::getMatchPosition);
   }
 
   boolean hasRepliedSince(long timeNs) {
-    int liveSet = 0;
-    for (Replicator replicator : replicators) {
-      liveSet |= replicator.getLastReplyNs() > timeNs ? replicator.getPeer().bit : 0;
-    }
-    return Integer.bitCount(liveSet & ~getExcludedSet()) + 1 >= context.quorumSize()
-        || context.isSubstitutedQuorum(liveSet);
+    return findJointValue(Long.MAX_VALUE, Replicator::getLastReplyNs) > timeNs;
   }
 
-  /** See {@link ConsensusContext#isSubstitutedQuorum}. */
-  boolean isDurableOnSubstitutedQuorum(long position) {
-    int holderSet = 0;
-    for (Replicator replicator : replicators) {
-      holderSet |= replicator.getMatchPosition() >= position ? replicator.getPeer().bit : 0;
-    }
-    return context.tail().getDurablePosition() >= position
-        && context.isSubstitutedQuorum(holderSet);
+  private long findJointValue(long localValue, ToLongFunction<Replicator> peerValue) {
+    Configuration configuration = context.getConfiguration();
+    long oldValue = findValue(configuration.oldVoters(), localValue, peerValue);
+    return configuration.isJoint()
+        ? Math.min(oldValue, findValue(configuration.newVoters(), localValue, peerValue))
+        : oldValue;
   }
 
-  int getExcludedSet() {
-    return Suspensions.getExcludedSet(context.tail().getSuspensions());
+  /** Returns the highest value that a quorum of {@code voters} reaches, without an allocation. */
+  private long findValue(VoterSet voters, long localValue, ToLongFunction<Replicator> peerValue) {
+    // Bit n stands for replicator n, and the next bit for this replica.
+    int localIndex = replicators.size();
+    long voterSet = voters.hasVoter(context.getLocalName()) ? 1L << localIndex : 0;
+    for (int index = 0; index < localIndex; index++) {
+      voterSet |= voters.hasVoter(replicators.get(index).getPeer().name) ? 1L << index : 0;
+    }
+    long value = Long.MIN_VALUE;
+    for (int rank = 0; rank < voters.quorumSize(); rank++) {
+      long highestBit = 0;
+      value = Long.MIN_VALUE;
+      for (long remaining = voterSet; remaining != 0; remaining &= remaining - 1) {
+        int index = Long.numberOfTrailingZeros(remaining);
+        long candidate =
+            index == localIndex ? localValue : peerValue.applyAsLong(replicators.get(index));
+        if (candidate >= value) {
+          value = candidate;
+          highestBit = 1L << index;
+        }
+      }
+      voterSet &= ~highestBit;
+    }
+    return value;
   }
 }

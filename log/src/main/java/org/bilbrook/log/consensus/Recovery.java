@@ -1,9 +1,11 @@
 package org.bilbrook.log.consensus;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import org.bilbrook.log.VoterSet;
 import org.bilbrook.log.consensus.RecoveryGate.Decision;
 import org.bilbrook.log.consensus.RecoveryGate.State;
 import org.bilbrook.log.storage.Epoch;
@@ -52,14 +54,14 @@ final class Recovery {
       return 0;
     }
     hasNewReport = false;
-    ReportSet reports = gate.pollStableReports(ownReport.get(), context.getLostSet());
+    ReportSet reports = gate.pollStableReports(ownReport.get());
     if (reports == null
         || context.clock().getNowNs() < nextDecisionNs
         || follower.getLiveLeader() != null
         || context.isAnyPeerLeading()) {
       return 0;
     }
-    Decision decision = reports.decideRecovery(context.quorumSize());
+    Decision decision = reports.decideRecovery();
     if (decision.refusal().isEmpty()) {
       applyDecision(decision);
     } else if (!decision.refusal().equals(refusal)) {
@@ -69,25 +71,9 @@ final class Recovery {
     return 0;
   }
 
-  void onReport(Peer peer, long round, ReplicaReport report) {
-    gate.addReport(peer.index, round, report);
-    peer.isDeclaredLost = false;
+  void onReport(long round, ReplicaReport report) {
+    gate.addReport(round, report);
     hasNewReport = true;
-  }
-
-  /** See {@link Consensus#declareLost}. */
-  void declareLost(String name) {
-    Peer lost =
-        context.peers().stream()
-            .filter(peer -> peer.name.equals(name))
-            .findFirst()
-            .orElseThrow(
-                () -> new IllegalArgumentException("'" + name + "' is not another replica"));
-    if (lost.report != null) {
-      throw new IllegalArgumentException(
-          name + " is running, and connected to " + context.membership().localName());
-    }
-    lost.isDeclaredLost = follower.getLiveLeader() == null;
   }
 
   /** See {@link Consensus#forceRecovery}. */
@@ -97,13 +83,7 @@ final class Recovery {
     if (reports.stream().anyMatch(report -> report.isLeader() && report.epoch().id() != epochId)) {
       throw new IllegalArgumentException("the cluster has a leader, so recovery is not needed");
     }
-    if (reports.size() < context.quorumSize()) {
-      throw new IllegalArgumentException(
-          "a majority of "
-              + context.quorumSize()
-              + " replicas must be running, empty or not, and connected to "
-              + context.membership().localName());
-    }
+    checkRecoveringReplicas(reports);
     long term =
         reports.stream()
             .mapToLong(ReplicaReport::term)
@@ -125,6 +105,50 @@ final class Recovery {
     refusal = "";
   }
 
+  /**
+   * The new epoch starts with the voters of the cluster file, which may differ from those of the
+   * log. The replicas that are not connected must be unable to continue the previous epoch.
+   */
+  private void checkRecoveringReplicas(List<ReplicaReport> reports) {
+    VoterSet voters = context.initialConfiguration().newVoters();
+    for (ReplicaReport report : reports) {
+      if (voters.hasVoter(report.name()) && !report.initialVoterNames().equals(voters.names())) {
+        throw new IllegalArgumentException(
+            "%s has started with the replicas %s, but %s with %s; restart all with one cluster file"
+                .formatted(
+                    report.name(),
+                    report.initialVoterNames(),
+                    context.getLocalName(),
+                    voters.names()));
+      }
+    }
+    List<String> names = reports.stream().map(ReplicaReport::name).toList();
+    int majorityCount = context.membership().members().size() / 2 + 1;
+    if (names.size() < majorityCount || !voters.hasQuorum(names)) {
+      throw new IllegalArgumentException(
+          "a majority of %d replicas must be running, empty or not, and connected to %s"
+              .formatted(majorityCount, context.getLocalName()));
+    }
+    ReplicaReport best =
+        reports.stream()
+            .max(
+                Comparator.comparing(ReplicaReport::version)
+                    .thenComparing(report -> voters.hasVoter(report.name())))
+            .orElseThrow();
+    List<String> absentNames = new ArrayList<>(best.configuration().listVoterNames());
+    absentNames.removeAll(names);
+    if (best.configuration().oldVoters().hasQuorum(absentNames)
+        || best.configuration().newVoters().hasQuorum(absentNames)) {
+      throw new IllegalArgumentException(
+          absentNames + " could still commit; start them, empty or not");
+    }
+    if (!voters.hasVoter(best.name())) {
+      throw new IllegalArgumentException(
+          "%s has the most complete log; list it first in the cluster file, and restart every replica"
+              .formatted(best.name()));
+    }
+  }
+
   /** Returns why the gate is not open. */
   String describeWait() {
     if (!refusal.isEmpty() && follower.getLiveLeader() == null && !context.isAnyPeerLeading()) {
@@ -134,10 +158,10 @@ final class Recovery {
       return "catching up to " + gate.getFloor();
     }
     List<String> missingNames =
-        context.peers().stream()
-            .filter(p -> p.report == null && !p.isDeclaredLost)
-            .map(p -> p.name)
-            .toList();
+        new ArrayList<>(
+            new ReportSet(ownReport.get(), context.listPeerReports()).listRequiredNames());
+    missingNames.remove(context.getLocalName());
+    context.listPeerReports().forEach(report -> missingNames.remove(report.name()));
     return "waiting for a leader" + (missingNames.isEmpty() ? "" : ", or for " + missingNames);
   }
 

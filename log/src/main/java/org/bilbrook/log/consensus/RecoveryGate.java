@@ -1,8 +1,9 @@
 package org.bilbrook.log.consensus;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogVersion;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * ordinary restart, so every start is assumed to have forgotten confirmations and votes.
  *
  * <p>The gate learns a <em>floor</em>, a log version that covers everything the replica can have
- * confirmed, in one of two ways: a leader admits it, or all replicas that are not suspended report
- * their logs. It opens when the replica's own disk reaches the floor. The Spin models in model/
- * check both rules.
+ * confirmed, in one of two ways: a leader admits it, or every voter of the best reported log
+ * reports. It opens when the replica's own disk reaches the floor. The Spin models in model/ check
+ * both rules.
  */
 final class RecoveryGate {
   enum State {
@@ -22,7 +23,7 @@ final class RecoveryGate {
     CLOSED,
     /** Admitted by a leader: confirms, but does not vote. */
     ADMITTED,
-    /** All replicas reported: confirms, and votes for logs that reach the floor. */
+    /** Every voter has reported: confirms, and votes for logs that reach the floor. */
     RESTRICTED,
     OPEN
   }
@@ -35,15 +36,11 @@ final class RecoveryGate {
    */
   record Decision(long term, LogVersion floor, Epoch epoch, String refusal) {}
 
-  private final @Nullable ReplicaReport[] roundReports;
-  private List<Long> previousIncarnations = List.of();
+  private final Map<String, ReplicaReport> roundReports = new LinkedHashMap<>();
+  private Map<String, ReplicaReport> previousReports = Map.of();
   private long round;
   private State state = State.CLOSED;
   private LogVersion floor = LogVersion.EMPTY;
-
-  RecoveryGate(int peerCount) {
-    roundReports = new ReplicaReport[peerCount];
-  }
 
   State getState() {
     return state;
@@ -87,32 +84,42 @@ final class RecoveryGate {
     return true;
   }
 
-  void addReport(int peerIndex, long reportRound, ReplicaReport report) {
+  void addReport(long reportRound, ReplicaReport report) {
     if (reportRound == round) {
-      roundReports[peerIndex] = report;
+      roundReports.put(report.name(), report);
     }
   }
 
+  /** Discards the report of a peer that is gone, whose log may require reporters that are too. */
+  void removeReport(String name) {
+    roundReports.remove(name);
+  }
+
   /**
-   * Ends the round once every peer has reported, is suspended or is in {@code lostSet}. Returns its
-   * reports if the previous round came from the same incarnations, and null otherwise.
+   * Ends the round once every voter of its best log has reported. Returns its reports if each of
+   * those voters has also answered the previous round in the same incarnation, and null otherwise.
    *
    * <p>One round is not enough: disks that are lost one after another while it is collected could
    * each report an empty log. Two equal rounds prove an instant at which all of these incarnations
    * were running, and at any instant a majority of disks holds what it confirmed.
    */
-  @Nullable ReportSet pollStableReports(ReplicaReport own, int lostSet) {
-    List<ReplicaReport> reports = Arrays.stream(roundReports).filter(Objects::nonNull).toList();
-    var reportSet = new ReportSet(own, reports);
-    int coveredSet = reportSet.getReporterSet() | reportSet.getSuspendedSet() | lostSet;
-    if (Integer.bitCount(coveredSet) <= roundReports.length) {
+  @Nullable ReportSet pollStableReports(ReplicaReport own) {
+    var reportSet = new ReportSet(own, List.copyOf(roundReports.values()));
+    List<String> requiredNames = new ArrayList<>(reportSet.listRequiredNames());
+    requiredNames.remove(own.name());
+    if (!roundReports.keySet().containsAll(requiredNames)) {
       return null;
     }
-    List<Long> incarnations = reports.stream().map(ReplicaReport::incarnation).toList();
-    boolean isStable = incarnations.equals(previousIncarnations);
-    previousIncarnations = incarnations;
-    Arrays.fill(roundReports, null);
+    boolean isStable = requiredNames.stream().allMatch(this::hasAnsweredTwice);
+    previousReports = Map.copyOf(roundReports);
+    roundReports.clear();
     round++;
     return isStable ? reportSet : null;
+  }
+
+  private boolean hasAnsweredTwice(String name) {
+    ReplicaReport previous = previousReports.get(name);
+    ReplicaReport current = roundReports.get(name);
+    return previous != null && current != null && previous.incarnation() == current.incarnation();
   }
 }

@@ -1,16 +1,18 @@
 package org.bilbrook.log.consensus;
 
+import java.util.List;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.log.storage.Epoch;
+import org.bilbrook.log.storage.Fence;
 import org.bilbrook.log.storage.LogVersion;
-import org.bilbrook.log.storage.Suspensions;
 
 /**
  * What a replica says about itself, whatever the state of its recovery gate.
  *
- * @param replicaBit stands for the replica in a set of replicas
  * @param incarnation random for each start of the replica
  * @param version the part of the log whose commit can depend on this replica
- * @param suspensions the {@link Suspensions} of the last record of that part
+ * @param configuration the last one in that part, or else that of the cluster file
+ * @param initialVoterNames the voters of the cluster file
  * @param observedPosition a witness or a stored header shows the log committed to at least here
  * @param isIntact false if the disk is known to be wiped or damaged and has not caught up
  * @param isVoter whether the recovery gate is open
@@ -18,13 +20,16 @@ import org.bilbrook.log.storage.Suspensions;
  * @param hasLostCommit whether the log of this epoch is known to have lost a commit
  */
 record ReplicaReport(
-    int replicaBit,
+    String name,
     long incarnation,
     Epoch epoch,
     long logId,
     long term,
     LogVersion version,
-    int suspensions,
+    Configuration configuration,
+    boolean hasLoggedConfiguration,
+    List<String> initialVoterNames,
+    Fence fence,
     long observedPosition,
     boolean isIntact,
     boolean isLeader,
@@ -33,13 +38,8 @@ record ReplicaReport(
     boolean hasLostCommit,
     StorageHealth storage) {
 
-  /** Returns whether the replica's own log suspends it. */
-  boolean isSuspended() {
-    return (Suspensions.getExcludedSet(suspensions) & replicaBit) != 0;
-  }
-
   boolean canLead() {
-    return isVoter && !isStalled && !isSuspended();
+    return isVoter && !isStalled;
   }
 
   boolean isRestored() {

@@ -29,6 +29,7 @@ final class Replicator {
   private long sentPosition;
   private long limit;
   private long matchPosition;
+  private boolean hasRecentCommit;
   private long lastSendNs;
   private long lastReplyNs;
 
@@ -72,11 +73,23 @@ final class Replicator {
   void resetStream() {
     phase = Phase.IDLE;
     matchPosition = 0;
+    hasRecentCommit = false;
     limit = 0;
     admissionPosition = 0;
   }
 
-  int doWork() {
+  /** Records whether the follower has {@code position}, a recent commit position. */
+  void checkProgress(long position) {
+    hasRecentCommit = matchPosition >= position;
+  }
+
+  /** Returns whether the follower could catch up at once at the last {@link #checkProgress}. */
+  boolean isCurrent() {
+    return isStreaming() && hasRecentCommit;
+  }
+
+  /** Sends no record beyond the boundary {@code endPosition}. */
+  int doWork(long endPosition) {
     StripedSender stream = peer.outbound;
     if (stream == null) {
       return 0;
@@ -85,8 +98,9 @@ final class Replicator {
       case IDLE -> sendProbe(stream);
       case PROBING -> 0;
       case GATED -> appendAdmissionMarker();
-      case ADMITTING -> tail.getCommitPosition() >= admissionPosition ? sendAdmission(stream) : 0;
-      case STREAMING -> stream.hasCapacity(RecordRange.MAX_LENGTH) ? sendNext(stream) : 0;
+      case ADMITTING -> tail.getCommitPosition() >= admissionPosition ? sendProbe(stream) : 0;
+      case STREAMING ->
+          stream.hasCapacity(RecordRange.MAX_LENGTH) ? sendNext(stream, endPosition) : 0;
     };
   }
 
@@ -122,15 +136,6 @@ final class Replicator {
     return 1;
   }
 
-  /**
-   * The marker may have committed only through a later record that ends a suspension, so the floor
-   * is the commit position.
-   */
-  private int sendAdmission(StripedSender stream) {
-    admissionPosition = tail.getCommitPosition();
-    return sendProbe(stream);
-  }
-
   /** The marker follows the news of the incarnation, so only other replicas can commit it. */
   private int appendAdmissionMarker() {
     if (!tail.appendMarker(false)) {
@@ -142,7 +147,7 @@ final class Replicator {
     return 1;
   }
 
-  private int sendNext(StripedSender stream) {
+  private int sendNext(StripedSender stream, long endPosition) {
     long term = context.state().getTerm();
     long nowNs = context.clock().getNowNs();
     if (sentPosition < tail.getFirstBoundary()) {
@@ -153,7 +158,7 @@ final class Replicator {
       lastSendNs = nowNs;
       return 1;
     }
-    sentPosition = range.selectRecords(sentPosition, tail.getEndPosition(), limit);
+    sentPosition = range.selectRecords(sentPosition, Math.max(sentPosition, endPosition), limit);
     if (range.getLength() == 0 && nowNs - lastSendNs < context.clock().getHeartbeatIntervalNs()) {
       return 0;
     }

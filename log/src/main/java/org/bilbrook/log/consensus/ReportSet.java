@@ -3,9 +3,10 @@ package org.bilbrook.log.consensus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bilbrook.log.Configuration;
+import org.bilbrook.log.VoterSet;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogVersion;
-import org.bilbrook.log.storage.Suspensions;
 
 /**
  * The reports from which a replica recovers without a leader. Only the logs of one epoch are
@@ -13,17 +14,17 @@ import org.bilbrook.log.storage.Suspensions;
  */
 final class ReportSet {
   private final ReplicaReport own;
-  private final int reporterSet;
+  private final List<ReplicaReport> reports;
 
   /** The best log of the committed epoch that most replicas hold, or else of any epoch. */
   private final ReplicaReport reference;
 
   private final List<ReplicaReport> members;
+  private final ReplicaReport best;
 
   ReportSet(ReplicaReport own, List<ReplicaReport> peerReports) {
     this.own = own;
-    List<ReplicaReport> reports = Stream.concat(Stream.of(own), peerReports.stream()).toList();
-    reporterSet = reports.stream().mapToInt(ReplicaReport::replicaBit).sum();
+    reports = Stream.concat(Stream.of(own), peerReports.stream()).toList();
     reference =
         reports.stream()
             .max(
@@ -33,81 +34,87 @@ final class ReportSet {
                     .thenComparing(ReplicaReport::version))
             .orElseThrow();
     members = reports.stream().filter(report -> !report.isForeignTo(reference)).toList();
-  }
-
-  int getReporterSet() {
-    return reporterSet;
-  }
-
-  /**
-   * Returns the replicas whose reports are not needed, because the best log suspends them. A
-   * provisional suspension may have ended with the help of a disk that was then rolled back, so it
-   * counts only beside a replica whose gate is open.
-   */
-  int getSuspendedSet() {
-    int suspensions = findBestReport().suspensions();
-    int excludedSet = Suspensions.getExcludedSet(suspensions);
-    boolean hasVoter =
+    best =
         members.stream()
-            .anyMatch(report -> report.isVoter() && (report.replicaBit() & excludedSet) == 0);
-    return hasVoter || !Suspensions.mayBeProvisional(suspensions)
-        ? Suspensions.getCommittedSet(suspensions)
-        : 0;
+            .max(
+                Comparator.comparing(ReplicaReport::version).thenComparing(ReplicaReport::isIntact))
+            .orElseThrow();
+  }
+
+  /** Returns the replicas that must report: the old and the new voters of the best log. */
+  List<String> listRequiredNames() {
+    return best.configuration().listVoterNames();
   }
 
   /**
-   * Returns whether {@code quorumSize} intact replicas know of a commit beyond every reported log.
-   * Each of their reports then follows that commit, so replication lag cannot be the cause.
+   * Returns whether a quorum of intact replicas knows of a commit beyond every reported log. Each
+   * of their reports then follows that commit, so replication lag cannot be the cause.
    */
-  boolean isCommitMissing(int quorumSize) {
-    long endPosition = findBestReport().version().endPosition();
-    return members.stream()
-            .filter(report -> report.isIntact() && report.observedPosition() > endPosition)
-            .count()
-        >= quorumSize;
+  boolean isCommitMissing() {
+    long endPosition = best.version().endPosition();
+    return best.configuration()
+        .hasQuorum(
+            members.stream()
+                .filter(report -> report.isIntact() && report.observedPosition() > endPosition)
+                .map(ReplicaReport::name)
+                .toList());
   }
 
-  RecoveryGate.Decision decideRecovery(int quorumSize) {
+  RecoveryGate.Decision decideRecovery() {
     long term = members.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
-    LogVersion floor = findBestReport().version();
     boolean keepsEpoch =
         own.epoch().isCommitted()
             || (!reference.epoch().isCommitted() && !own.epoch().equals(Epoch.NONE));
     return new RecoveryGate.Decision(
-        term, floor, keepsEpoch ? own.epoch() : reference.epoch(), findRefusal(floor, quorumSize));
+        term, best.version(), keepsEpoch ? own.epoch() : reference.epoch(), findRefusal());
   }
 
-  private String findRefusal(LogVersion floor, int quorumSize) {
+  private String findRefusal() {
     if (own.isForeignTo(reference)) {
       return "this log is not from epoch " + reference.epoch().id();
     }
+    LogVersion floor = best.version();
     long observedPosition =
         members.stream().mapToLong(ReplicaReport::observedPosition).max().orElseThrow();
     if (observedPosition > floor.endPosition() && !reference.epoch().isRestoring()) {
       return "a node or a stored record has seen a commit beyond position "
           + (observedPosition - 1);
     }
-    // No commit depends on a suspended replica's disk. A log in term 0 beside a committed epoch
-    // may have been created in place of a lost one.
-    long intactCount =
-        Integer.bitCount(getSuspendedSet() & ~reporterSet)
-            + members.stream()
-                .filter(
-                    report ->
-                        report.isIntact()
-                            && (report.term() > 0 || !reference.epoch().isCommitted()))
-                .count();
-    if (intactCount < quorumSize) {
-      return "only " + intactCount + " disks are intact, and a majority is " + quorumSize;
+    Configuration configuration = best.configuration();
+    for (ReplicaReport report : reports) {
+      long minimumNumber = report.fence().getMinimumNumber(reference.epoch());
+      if (minimumNumber > configuration.number()) {
+        return "the best log has configuration %d, but %s has seen %d committed"
+            .formatted(configuration.number(), report.name(), minimumNumber);
+      }
+      // Two logs without a configuration record must not elect among different voters.
+      if (!best.hasLoggedConfiguration()
+          && listRequiredNames().contains(report.name())
+          && !report.initialVoterNames().equals(configuration.coreNames())) {
+        return "the cluster file of %s has the replicas %s, but that of %s has %s"
+            .formatted(
+                report.name(), report.initialVoterNames(), best.name(), configuration.coreNames());
+      }
     }
-    return members.stream()
-            .anyMatch(report -> !report.isSuspended() && report.version().isAtLeast(floor))
-        ? ""
-        : "only a suspended replica holds the commits up to " + floor;
+    String refusal = checkIntactCount(configuration.oldVoters());
+    return refusal.isEmpty() ? checkIntactCount(configuration.newVoters()) : refusal;
   }
 
-  private ReplicaReport findBestReport() {
-    return members.stream().max(Comparator.comparing(ReplicaReport::version)).orElseThrow();
+  /**
+   * Fewer damaged voters than a quorum leave a holder of every commit. A log in term 0 beside a
+   * committed epoch may have been created in place of a lost one.
+   */
+  private String checkIntactCount(VoterSet voters) {
+    long intactCount =
+        members.stream()
+            .filter(report -> voters.hasVoter(report.name()) && report.isIntact())
+            .filter(report -> report.term() > 0 || !reference.epoch().isCommitted())
+            .count();
+    int requiredCount = voters.names().size() - voters.quorumSize() + 1;
+    return intactCount < requiredCount
+        ? "only %d disks are intact among %s, and recovery needs %d"
+            .formatted(intactCount, voters.names(), requiredCount)
+        : "";
   }
 
   private static long countHolders(List<ReplicaReport> reports, Epoch epoch) {

@@ -6,6 +6,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
@@ -33,6 +35,8 @@ public final class HistoryAgent implements Agent {
   private final Retention retention;
   private final Runnable scrubListener;
   private final List<HistoryLink> links = new ArrayList<>();
+  private final Supplier<List<LogMembership.Member>> peers;
+  private final Function<LogMembership.Member, HistoryLink> linkFactory;
   private final long chunkIntervalNs;
   private final ScrubSchedule scrubSchedule;
   private final UnverifiedSegments unverifiedSegments;
@@ -55,6 +59,7 @@ public final class HistoryAgent implements Agent {
   public HistoryAgent(
       Network network,
       LogMembership membership,
+      Supplier<List<LogMembership.Member>> peers,
       LogSettings settings,
       Disk disk,
       int segmentLength,
@@ -68,10 +73,10 @@ public final class HistoryAgent implements Agent {
     retention.startAging(context);
     chunkIntervalNs =
         TimeUnit.SECONDS.toNanos(context.getChunkLength()) / settings.backfillRateBytes();
-    for (LogMembership.Member peer : membership.getPeers()) {
-      links.add(new HistoryLink(network, peer, membership.clientSecurity().apply(peer.name())));
-    }
-    new HistoryServer(disk, history, membership, segmentLength, context.getChunkLength())
+    this.peers = peers;
+    linkFactory =
+        peer -> new HistoryLink(network, peer, membership.clientSecurity().apply(peer.name()));
+    new HistoryServer(disk, history, membership, peers, segmentLength, context.getChunkLength())
         .listen(network);
     nextStepNs = network.getClock().nanoTime();
     nextFetchNs = nextStepNs;
@@ -171,11 +176,23 @@ public final class HistoryAgent implements Agent {
       return createScrubTask(nowNs);
     }
     OptionalInt lastChecksum = history.findLastChecksum(number);
+    updateLinks();
     Collections.rotate(links, 1);
     return lastChecksum.isEmpty()
             || unverifiedSegments.adoptSegment(number, lastChecksum.getAsInt())
         ? null
         : new FetchTask(context, links, number, lastChecksum.getAsInt());
+  }
+
+  private void updateLinks() {
+    List<LogMembership.Member> missing = new ArrayList<>(peers.get());
+    for (HistoryLink link : List.copyOf(links)) {
+      if (!missing.removeIf(peer -> peer.name().equals(link.getName()))) {
+        link.close(link.getName() + " is not a replica");
+        links.remove(link);
+      }
+    }
+    missing.forEach(peer -> links.add(linkFactory.apply(peer)));
   }
 
   /**

@@ -2,6 +2,8 @@ package org.bilbrook.log.history;
 
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Supplier;
 import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -24,6 +26,7 @@ final class HistoryServer implements ConnectionHandler {
   private final Disk disk;
   private final History history;
   private final LogMembership membership;
+  private final Supplier<List<LogMembership.Member>> peers;
   private final int segmentLength;
   private final ByteBuffer chunk;
   private final UnsafeBuffer chunkBuffer;
@@ -34,31 +37,45 @@ final class HistoryServer implements ConnectionHandler {
   private final ChunkReplyEncoder reply = new ChunkReplyEncoder();
 
   HistoryServer(
-      Disk disk, History history, LogMembership membership, int segmentLength, int chunkLength) {
+      Disk disk,
+      History history,
+      LogMembership membership,
+      Supplier<List<LogMembership.Member>> peers,
+      int segmentLength,
+      int chunkLength) {
     this.disk = disk;
     this.history = history;
     this.membership = membership;
+    this.peers = peers;
     this.segmentLength = segmentLength;
     chunk = BufferUtil.allocateDirectAligned(chunkLength, Disk.BUFFER_ALIGNMENT);
     chunkBuffer = new UnsafeBuffer(chunk);
   }
 
   void listen(Network network) {
-    network.listen(
-        membership.getLocalMember().historyAddress(), membership.serverSecurity(), _ -> this);
+    network.listen(membership.local().historyAddress(), membership.serverSecurity(), _ -> this);
   }
 
   @Override
   public void onConnected(Connection connection) {
+    closeUnlessPeer(connection);
+  }
+
+  private boolean closeUnlessPeer(Connection connection) {
     String peerName = connection.getPeerName();
-    if (membership.getPeers().stream().noneMatch(peer -> peer.name().equals(peerName))) {
-      connection.close("'" + peerName + "' is not a replica");
+    if (peers.get().stream().anyMatch(peer -> peer.name().equals(peerName))) {
+      return false;
     }
+    connection.close("'" + peerName + "' is not a replica");
+    return true;
   }
 
   @Override
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+    if (closeUnlessPeer(connection)) {
+      return;
+    }
     int templateId = LogMessages.decodeTemplateId(headerDecoder, buffer, offset, length);
     if (templateId != ChunkRequestDecoder.TEMPLATE_ID) {
       throw new FormatException("template " + templateId + " is not a chunk request");

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.log.LogListener;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogReader;
@@ -18,6 +19,7 @@ import org.bilbrook.log.history.History;
 import org.bilbrook.log.history.HistoryAgent;
 import org.bilbrook.log.history.Retention;
 import org.bilbrook.log.storage.Epoch;
+import org.bilbrook.log.storage.FenceWriter;
 import org.bilbrook.log.storage.LogDelivery;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogLoader;
@@ -31,6 +33,7 @@ import org.bilbrook.log.storage.SnapshotWriter;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.Network;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of the log as a set of agents, which starts no thread. {@link LogService} gives each
@@ -40,6 +43,7 @@ public final class LogReplica implements ReplicatedLog {
   /**
    * Everything nondeterministic that a replica touches.
    *
+   * @param fenceWriter writes outside {@code disk}
    * @param segmentLength {@link LogFiles#SEGMENT_LENGTH}, or a smaller power of two in tests
    * @param consensusNetwork belongs to the thread of {@link #getConsensus}
    * @param historyNetwork belongs to the thread of {@link #getHistoryAgent}
@@ -49,6 +53,7 @@ public final class LogReplica implements ReplicatedLog {
    */
   public record Environment(
       Disk disk,
+      FenceWriter fenceWriter,
       int segmentLength,
       Network consensusNetwork,
       Network historyNetwork,
@@ -83,8 +88,20 @@ public final class LogReplica implements ReplicatedLog {
     maxEntryLength = Math.min(Limits.MAX_ENTRY_LENGTH, segmentLength / 4);
     Network network = environment.consensusNetwork();
     tail = new LogTail(segmentLength, () -> environment.random().nextLong(1, Long.MAX_VALUE));
-    checkClusterIdentity(disk, membership);
+    String storedIdentity = Metadata.load(disk).clusterIdentity();
+    checkIdentity(
+        storedIdentity.isEmpty() || storedIdentity.startsWith(membership.describeCluster()),
+        disk,
+        membership);
     LogLoader.Result loaded = LogLoader.recoverLog(disk, tail);
+    // The cluster file must name the voters of a log that has records but no configuration.
+    checkIdentity(
+        storedIdentity.isEmpty()
+            || tail.getEndPosition() == 0
+            || tail.getLastConfiguration() != null
+            || storedIdentity.equals(membership.getClusterIdentity()),
+        disk,
+        membership);
     writer = new LogWriter(disk, tail, loaded.metadata(), network::wakeup);
     snapshotWriter = new SnapshotWriter(disk, tail);
     allocator = new SegmentAllocator(disk, tail, network.getClock());
@@ -94,6 +111,7 @@ public final class LogReplica implements ReplicatedLog {
         new HistoryAgent(
             environment.historyNetwork(),
             membership,
+            this::getContacts,
             settings,
             disk,
             segmentLength,
@@ -111,6 +129,7 @@ public final class LogReplica implements ReplicatedLog {
             tail,
             writer,
             snapshotWriter,
+            environment.fenceWriter(),
             delivery,
             history,
             environment.retention(),
@@ -126,6 +145,16 @@ public final class LogReplica implements ReplicatedLog {
   /** Returns the agent that replicates and elects. It never blocks. */
   public Consensus getConsensus() {
     return consensus;
+  }
+
+  /** Returns the committed configuration, or null unless this replica has committed as leader. */
+  public @Nullable Configuration getConfiguration() {
+    return consensus.getSummary().configuration();
+  }
+
+  /** Returns what a change of the core members waits for on the leader; empty if nothing. */
+  public String describePendingChange() {
+    return consensus.getSummary().pendingChange();
   }
 
   /** Returns the names of the replicas that this one cannot reach. */
@@ -208,11 +237,6 @@ public final class LogReplica implements ReplicatedLog {
   }
 
   @Override
-  public void setHalted(boolean isHalted) {
-    consensus.setHalted(isHalted);
-  }
-
-  @Override
   public void reportObservedCommit(long index) {
     consensus.reportObservedCommit(index);
   }
@@ -263,12 +287,16 @@ public final class LogReplica implements ReplicatedLog {
     return new SegmentReader(environment.disk(), environment.segmentLength(), history);
   }
 
-  private static void checkClusterIdentity(Disk disk, LogMembership membership) {
-    String storedIdentity = Metadata.load(disk).clusterIdentity();
-    if (!storedIdentity.isEmpty() && !storedIdentity.equals(membership.getClusterIdentity())) {
+  private List<LogMembership.Member> getContacts() {
+    return consensus.getContacts();
+  }
+
+  private static void checkIdentity(boolean isMatching, Disk disk, LogMembership membership) {
+    if (!isMatching) {
       throw new IllegalArgumentException(
           "the log in %s belongs to %s, but the cluster file describes %s"
-              .formatted(disk, storedIdentity, membership.getClusterIdentity()));
+              .formatted(
+                  disk, Metadata.load(disk).clusterIdentity(), membership.getClusterIdentity()));
     }
   }
 

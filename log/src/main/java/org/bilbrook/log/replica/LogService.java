@@ -21,11 +21,14 @@ import org.agrona.ErrorHandler;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
+import org.bilbrook.log.MemberRequest;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.consensus.Consensus;
 import org.bilbrook.log.consensus.ConsensusLimits;
 import org.bilbrook.log.history.Retention;
 import org.bilbrook.log.history.SegmentExporter;
+import org.bilbrook.log.storage.Fence;
+import org.bilbrook.log.storage.FenceWriter;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogVersion;
@@ -57,11 +60,13 @@ public final class LogService implements AutoCloseable {
   /**
    * Loads the directory and starts the replica.
    *
+   * @param fenceDirectory is created if needed, and must survive the loss of {@code directory}
    * @param wakeup wakes the thread that calls {@link ReplicatedLog#poll} when events are ready
    * @param errorHandler receives a fatal failure, such as a failed write; it must stop the process
    */
   public LogService(
       Path directory,
+      Path fenceDirectory,
       LogMembership membership,
       LogSettings settings,
       Supplier<Network> networkFactory,
@@ -82,9 +87,18 @@ public final class LogService implements AutoCloseable {
       resources.push(historyNetwork);
       SegmentExporter exporter =
           startExporter(settings, disk, directory, membership.localName(), errorHandler);
+      var fenceWriter =
+          new FenceWriter(
+              Files.isDirectory(fenceDirectory)
+                  ? Fence.load(new FileDisk(fenceDirectory), membership.localName())
+                  : Fence.NONE,
+              () -> FileDisk.createDirectory(fenceDirectory),
+              membership.localName(),
+              System::nanoTime);
       var environment =
           new LogReplica.Environment(
               disk,
+              fenceWriter,
               LogFiles.SEGMENT_LENGTH,
               consensusNetwork,
               historyNetwork,
@@ -105,6 +119,9 @@ public final class LogService implements AutoCloseable {
       maintenanceThread.start(() -> {}, replica.getMaintenanceAgents());
       resources.push(writerThread);
       resources.push(maintenanceThread);
+      var fenceThread = new DiskThread("log-fence", WRITER_INTERVAL_NS, errorHandler);
+      fenceThread.start(() -> {}, List.of(fenceWriter));
+      resources.push(fenceThread);
       startMarkerServer(lockFile, errorHandler);
       EventLoop historyLoop =
           EventLoop.start(
@@ -179,10 +196,10 @@ public final class LogService implements AutoCloseable {
         () -> replica.getConsensus().forceRecovery(epochId, keptVersion), consensusLoop);
   }
 
-  /** See {@link Consensus#declareLost}. */
-  public CompletableFuture<Void> declareLost(String name) {
-    return CompletableFuture.runAsync(
-        () -> replica.getConsensus().declareLost(name), consensusLoop);
+  /** See {@link Consensus#pollRequest}. */
+  public CompletableFuture<String> pollRequest(MemberRequest request) {
+    return CompletableFuture.supplyAsync(
+        () -> replica.getConsensus().pollRequest(request), consensusLoop);
   }
 
   /** Starts to verify every segment, and to repair the damaged ones. */

@@ -162,8 +162,8 @@ final class CommitScanner {
               position,
               view.getEndPosition(),
               view.getChecksum(),
-              view.getSuspensions());
-      if (view.getPayloadLength() > 0) {
+              view.isConfiguration() ? view.readConfiguration() : lastRecord.configuration());
+      if (view.isEntry()) {
         lastEntryPosition = position;
       }
       uncommittedRecords.addLast(lastRecord);

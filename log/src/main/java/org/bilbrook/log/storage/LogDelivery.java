@@ -2,6 +2,7 @@ package org.bilbrook.log.storage;
 
 import java.util.concurrent.atomic.AtomicLong;
 import org.bilbrook.log.LogListener;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the committed records of the tail into listener events, on the application's thread and
@@ -19,7 +20,7 @@ public final class LogDelivery {
   private volatile Epoch epoch = Epoch.NONE;
   private long deliveredSegmentNumber;
   private long deliveredTerm;
-  private int deliveredSuspensions;
+  private @Nullable LoggedConfiguration deliveredConfiguration;
   private long announcedTerm;
 
   public LogDelivery(LogTail tail, SnapshotWriter snapshotWriter) {
@@ -76,7 +77,7 @@ public final class LogDelivery {
       listener.restoreSnapshot(snapshot.getState());
       deliveredSegmentNumber = snapshot.getSegmentNumber();
       deliveredTerm = snapshot.getLastRecord().term();
-      deliveredSuspensions = snapshot.getLastRecord().suspensions();
+      deliveredConfiguration = snapshot.getLastRecord().configuration();
       deliveredPosition = snapshot.getEndPosition();
       eventCount++;
     }
@@ -100,11 +101,11 @@ public final class LogDelivery {
               record.getPreviousPosition(),
               deliveredPosition,
               record.getPreviousChecksum(),
-              deliveredSuspensions);
+              deliveredConfiguration);
       snapshotWriter.submitSnapshot(
           new Snapshot(segmentNumber, segmentNumber, lastRecord, listener.createSnapshot()));
     }
-    if (record.getPayloadLength() > 0) {
+    if (record.isEntry()) {
       listener.onCommit(
           position, term, record.getBuffer(), record.getPayloadOffset(), record.getPayloadLength());
     } else if (term != announcedTerm && term == tail.getWritableTerm()) {
@@ -112,7 +113,9 @@ public final class LogDelivery {
       listener.onLeadershipGained(term);
     }
     deliveredTerm = term;
-    deliveredSuspensions = record.getSuspensions();
+    if (record.isConfiguration()) {
+      deliveredConfiguration = record.readConfiguration();
+    }
     deliveredPosition = endPosition;
   }
 

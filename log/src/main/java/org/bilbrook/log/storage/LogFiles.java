@@ -36,7 +36,7 @@ public final class LogFiles {
   private static final int DIGIT_COUNT = 12;
   private static final Pattern SEGMENT_NAME =
       Pattern.compile("\\d{" + DIGIT_COUNT + "}" + Pattern.quote(SEGMENT_SUFFIX));
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int ENVELOPE_LENGTH = 2 * Integer.BYTES;
 
   private LogFiles() {}

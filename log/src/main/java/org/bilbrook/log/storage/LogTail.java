@@ -1,14 +1,17 @@
 package org.bilbrook.log.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.storage.Snapshot.LastRecord;
 import org.bilbrook.transport.Disk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest segments of the log, in a ring buffer. It always holds everything after the latest
@@ -33,6 +36,9 @@ public final class LogTail {
   private final LongSupplier logIdSource;
   private final TermHistory terms = new TermHistory();
 
+  /** The configuration records in memory, after the last earlier one. */
+  private final List<LoggedConfiguration> configurations = new ArrayList<>();
+
   private volatile Snapshot snapshot = Snapshot.INITIAL;
   private volatile long baseSegmentNumber;
   private volatile long firstPosition;
@@ -44,10 +50,7 @@ public final class LogTail {
   private volatile long writableTerm;
   private volatile long generation;
   private volatile long logId;
-  private volatile int suspensions;
-
-  /** The suspensions of the record that ends at the first boundary. */
-  private int firstBoundarySuspensions;
+  private volatile @Nullable LoggedConfiguration lastConfiguration;
 
   private boolean isAppendBlocked;
   private long lastPosition;
@@ -97,7 +100,7 @@ public final class LogTail {
         && term == terms.getLastTerm()
         && !isAppendBlocked
         && endPosition - commitPosition < segmentLength / 2
-        && appendRecord(false, suspensions, source, offset, length);
+        && appendRecord(false, false, source, offset, length);
   }
 
   /**
@@ -106,12 +109,13 @@ public final class LogTail {
    * @param startsSegment whether to leave the rest of the current segment empty
    */
   public synchronized boolean appendMarker(boolean startsSegment) {
-    return appendRecord(startsSegment, suspensions, EMPTY_PAYLOAD, 0, 0);
+    return appendRecord(startsSegment, false, EMPTY_PAYLOAD, 0, 0);
   }
 
-  /** Like {@link #appendMarker}; this record and later ones carry {@code newSuspensions}. */
-  public synchronized boolean appendSuspensions(int newSuspensions) {
-    return appendRecord(false, newSuspensions, EMPTY_PAYLOAD, 0, 0);
+  /** Like {@link #appendMarker}, for a record that holds {@code configuration}. */
+  public synchronized boolean appendConfiguration(Configuration configuration) {
+    byte[] content = ConfigurationCodec.encodeConfiguration(configuration);
+    return appendRecord(false, true, new UnsafeBuffer(content), 0, content.length);
   }
 
   /**
@@ -156,7 +160,8 @@ public final class LogTail {
       moveToRecordAfter(boundary, view);
       lastPosition = view.getPreviousPosition();
       lastChecksum = view.getPreviousChecksum();
-      suspensions = getSuspensionsAt(boundary);
+      configurations.removeIf(it -> it.endPosition() > boundary);
+      lastConfiguration = getConfigurationAt(boundary);
       terms.truncate(boundary);
       generation = generation + 1;
       durablePosition = Math.min(durablePosition, boundary);
@@ -182,8 +187,11 @@ public final class LogTail {
     logId = last.logId();
     lastPosition = last.position();
     lastChecksum = last.checksum();
-    suspensions = last.suspensions();
-    firstBoundarySuspensions = last.suspensions();
+    lastConfiguration = last.configuration();
+    configurations.clear();
+    if (last.configuration() != null) {
+      configurations.add(last.configuration());
+    }
     terms.reset(last.term());
     durablePosition = Math.min(durablePosition, commitPosition);
     firstPosition = base.getSegmentNumber() * segmentLength;
@@ -209,7 +217,9 @@ public final class LogTail {
       synchronized (this) {
         long nextPosition = firstPosition + segmentLength;
         firstBoundary = view.moveTo(getOffset(nextPosition)).getPreviousEndPosition();
-        firstBoundarySuspensions = readSuspensions(view.getPreviousPosition());
+        while (configurations.size() > 1 && configurations.get(1).endPosition() <= firstBoundary) {
+          configurations.removeFirst();
+        }
         firstPosition = nextPosition;
         terms.discardBefore(firstBoundary);
       }
@@ -269,19 +279,19 @@ public final class LogTail {
     return terms.getTermEndingAt(commitPosition);
   }
 
-  /** Returns the {@link Suspensions} of the last record. */
-  public int getSuspensions() {
-    return suspensions;
+  /** Returns the last configuration record, or null if the log has none. */
+  public @Nullable LoggedConfiguration getLastConfiguration() {
+    return lastConfiguration;
   }
 
-  /** Returns the {@link Suspensions} of the record that ends at {@code boundary}, in memory. */
-  public synchronized int getSuspensionsAt(long boundary) {
-    if (boundary == endPosition) {
-      return suspensions;
+  /** Returns the last configuration record up to {@code boundary}, which must be in memory. */
+  public synchronized @Nullable LoggedConfiguration getConfigurationAt(long boundary) {
+    for (int index = configurations.size() - 1; index >= 0; index--) {
+      if (configurations.get(index).endPosition() <= boundary) {
+        return configurations.get(index);
+      }
     }
-    return boundary == firstBoundary
-        ? firstBoundarySuspensions
-        : readSuspensions(moveToRecordAfter(boundary, view).getPreviousPosition());
+    return null;
   }
 
   /** Returns the snapshot that the records in memory continue. */
@@ -348,7 +358,7 @@ public final class LogTail {
   }
 
   private boolean appendRecord(
-      boolean startsSegment, int recordSuspensions, DirectBuffer source, int offset, int length) {
+      boolean startsSegment, boolean isConfiguration, DirectBuffer source, int offset, int length) {
     int recordLength = RecordView.getRecordLength(length);
     long position = Math.max(endPosition, firstPosition);
     long segmentStart = getSegmentStart(position);
@@ -357,22 +367,20 @@ public final class LogTail {
       position = segmentStart + segmentLength;
     }
     // An entry leaves space for markers, without which a new leader could commit nothing.
-    long limit = getLimit() - (length > 0 ? segmentLength / 8 : 0);
+    long limit = getLimit() - (length > 0 && !isConfiguration ? segmentLength / 8 : 0);
     if (position + recordLength > limit) {
       return false;
     }
     clearGap(position);
     view.moveTo(getOffset(position)).putPayload(source, offset, length);
     view.putPrevious(lastChecksum, (int) (position - lastPosition), (int) (position - endPosition));
-    view.putSuspensions(recordSuspensions);
+    if (isConfiguration) {
+      view.markAsConfiguration();
+    }
     view.finishHeader(
         position == 0 ? logIdSource.getAsLong() : logId, position, writableTerm, commitPosition);
     publishRecord();
     return true;
-  }
-
-  private int readSuspensions(long position) {
-    return view.moveTo(getOffset(position)).getSuspensions();
   }
 
   private void clearGap(long nextPosition) {
@@ -382,11 +390,14 @@ public final class LogTail {
   }
 
   private void publishRecord() {
+    if (view.isConfiguration()) {
+      configurations.add(view.readConfiguration());
+      lastConfiguration = configurations.getLast();
+    }
     terms.addRecord(view.getTerm(), endPosition);
     logId = view.getLogId();
     lastPosition = view.getPosition();
     lastChecksum = view.getChecksum();
-    suspensions = view.getSuspensions();
     endPosition = view.getEndPosition();
   }
 

@@ -20,10 +20,11 @@ public final class RecordView {
   /** Length of the largest record. */
   public static final int MAX_RECORD_LENGTH = HEADER_LENGTH + Limits.MAX_ENTRY_LENGTH;
 
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
+  private static final byte CONFIGURATION_KIND = 1;
   private static final int CHECKSUM_OFFSET = 0;
   private static final int VERSION_OFFSET = 4;
-  private static final int SUSPENSIONS_OFFSET = 6;
+  private static final int KIND_OFFSET = 5;
   private static final int LOG_ID_OFFSET = 8;
   private static final int POSITION_OFFSET = 16;
   private static final int TERM_OFFSET = 24;
@@ -137,11 +138,6 @@ public final class RecordView {
     return buffer.getInt(offset + CHECKSUM_OFFSET);
   }
 
-  /** Returns the value that {@link Suspensions} interprets; none in format version 1. */
-  int getSuspensions() {
-    return Short.toUnsignedInt(buffer.getShort(offset + SUSPENSIONS_OFFSET));
-  }
-
   public long getLogId() {
     return buffer.getLong(offset + LOG_ID_OFFSET);
   }
@@ -171,7 +167,23 @@ public final class RecordView {
     return offset + HEADER_LENGTH;
   }
 
-  /** Returns 0 for the log's own marker records, which are not delivered. */
+  /** Returns whether the payload is the application's. A marker has none. */
+  public boolean isEntry() {
+    return getPayloadLength() > 0 && !isConfiguration();
+  }
+
+  boolean isConfiguration() {
+    return buffer.getByte(offset + KIND_OFFSET) == CONFIGURATION_KIND;
+  }
+
+  /** Decodes a configuration record. */
+  LoggedConfiguration readConfiguration() {
+    byte[] content = new byte[getPayloadLength()];
+    buffer.getBytes(getPayloadOffset(), content);
+    return new LoggedConfiguration(
+        getTerm(), getEndPosition(), ConfigurationCodec.decodeConfiguration(content));
+  }
+
   public int getPayloadLength() {
     return buffer.getInt(offset + PAYLOAD_LENGTH_OFFSET);
   }
@@ -205,8 +217,8 @@ public final class RecordView {
     buffer.putInt(offset + GAP_LENGTH_OFFSET, gapLength);
   }
 
-  void putSuspensions(int suspensions) {
-    buffer.putShort(offset + SUSPENSIONS_OFFSET, (short) suspensions);
+  void markAsConfiguration() {
+    buffer.putByte(offset + KIND_OFFSET, CONFIGURATION_KIND);
   }
 
   /** Writes the remaining header fields and both checksums. */

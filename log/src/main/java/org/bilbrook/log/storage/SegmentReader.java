@@ -98,7 +98,7 @@ public final class SegmentReader implements LogReader {
     while (position <= lastPosition) {
       loadRecord(BitUtil.align(position, RecordView.HEADER_LENGTH), lastPosition);
       position = view.getEndPosition();
-      if (view.getPayloadLength() > 0) {
+      if (view.isEntry()) {
         entryPosition = view.getPosition();
         entryEndPosition = position;
         entryTerm = view.getTerm();

@@ -15,17 +15,24 @@ public final class Snapshot {
   /** Ends the name of a stale segment, which the backfill verifies before it uses it. */
   public static final String UNVERIFIED_SUFFIX = ".unverified";
 
-  private static final int FIXED_LENGTH = 6 * Long.BYTES + 2 * Integer.BYTES;
+  private static final int FIXED_LENGTH = 8 * Long.BYTES + 2 * Integer.BYTES;
+  private static final int MIN_CONFIGURATION_FORMAT_VERSION = 4;
 
   /**
    * The record that the next one must follow.
    *
    * @param logId the random identifier that all records of a log share
    * @param checksum the header checksum
+   * @param configuration the last one up to this record; null if the log has none
    */
   public record LastRecord(
-      long logId, long term, long position, long endPosition, int checksum, int suspensions) {
-    static final LastRecord NONE = new LastRecord(0, 0, 0, 0, 0, Suspensions.NONE);
+      long logId,
+      long term,
+      long position,
+      long endPosition,
+      int checksum,
+      @Nullable LoggedConfiguration configuration) {
+    static final LastRecord NONE = new LastRecord(0, 0, 0, 0, 0, null);
   }
 
   private final long segmentNumber;
@@ -62,15 +69,20 @@ public final class Snapshot {
             body.getLong(),
             body.getLong(),
             body.getInt(),
-            LogFiles.getFormatVersion(body) == 1 ? Suspensions.NONE : body.getInt());
+            decodeConfiguration(body));
     byte[] state = new byte[body.remaining()];
     body.get(state);
     return new Snapshot(segmentNumber, firstStaleSegmentNumber, lastRecord, state);
   }
 
   public byte[] encode() {
+    LoggedConfiguration logged = lastRecord.configuration();
+    byte[] configuration =
+        logged == null
+            ? new byte[0]
+            : ConfigurationCodec.encodeConfiguration(logged.configuration());
     return LogFiles.finishContent(
-        LogFiles.allocateContent(FIXED_LENGTH + state.length)
+        LogFiles.allocateContent(FIXED_LENGTH + configuration.length + state.length)
             .putLong(segmentNumber)
             .putLong(firstStaleSegmentNumber)
             .putLong(lastRecord.logId())
@@ -78,8 +90,28 @@ public final class Snapshot {
             .putLong(lastRecord.position())
             .putLong(lastRecord.endPosition())
             .putInt(lastRecord.checksum())
-            .putInt(lastRecord.suspensions())
+            .putLong(logged == null ? 0 : logged.term())
+            .putLong(logged == null ? 0 : logged.endPosition())
+            .putInt(configuration.length)
+            .put(configuration)
             .put(state));
+  }
+
+  private static @Nullable LoggedConfiguration decodeConfiguration(ByteBuffer body) {
+    int version = LogFiles.getFormatVersion(body);
+    if (version < MIN_CONFIGURATION_FORMAT_VERSION) {
+      // Versions 2 and 3 name the suspended replicas here. All replicas vote in such a log.
+      body.position(body.position() + (version == 1 ? 0 : Integer.BYTES));
+      return null;
+    }
+    long term = body.getLong();
+    long endPosition = body.getLong();
+    byte[] content = new byte[body.getInt()];
+    body.get(content);
+    return content.length == 0
+        ? null
+        : new LoggedConfiguration(
+            term, endPosition, ConfigurationCodec.decodeConfiguration(content));
   }
 
   /** Returns the number of the first segment that the snapshot does not cover. */

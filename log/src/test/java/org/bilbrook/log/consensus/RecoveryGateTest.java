@@ -6,10 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.Stream;
+import org.bilbrook.log.Configuration;
+import org.bilbrook.log.LogMembership.Member;
 import org.bilbrook.log.storage.Epoch;
+import org.bilbrook.log.storage.Fence;
 import org.bilbrook.log.storage.LogVersion;
-import org.bilbrook.log.storage.Suspensions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +21,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RecoveryGateTest {
   private static final LogVersion FLOOR = new LogVersion(3, 640);
 
-  private final RecoveryGate gate = new RecoveryGate(2);
+  private static final InetSocketAddress ADDRESS = InetSocketAddress.createUnresolved("host", 1);
+  private static final Configuration CONFIGURATION =
+      Configuration.createInitial(
+          Stream.of("r0", "r1", "r2").map(it -> new Member(it, ADDRESS, ADDRESS)).toList());
+
+  private final RecoveryGate gate = new RecoveryGate();
 
   @Test
   void needsTwoRoundsFromTheSameIncarnations() {
@@ -29,19 +38,19 @@ class RecoveryGateTest {
   @Test
   void ignoresReportOfEarlierRound() {
     completeRound(1, 2);
-    gate.addReport(0, gate.getRound(), createReport(1, 1, FLOOR));
-    gate.addReport(1, gate.getRound() - 1, createReport(2, 1, FLOOR));
+    gate.addReport(gate.getRound(), createReport(1, 1, FLOOR));
+    gate.addReport(gate.getRound() - 1, createReport(2, 1, FLOOR));
 
-    assertNull(gate.pollStableReports(createReport(0, 1, FLOOR), 0));
+    assertNull(gate.pollStableReports(createReport(0, 1, FLOOR)));
   }
 
   @Test
   void selectsHighestTermAndMostCompleteLog() {
     RecoveryGate.Decision decision =
         new ReportSet(
-                createReport(1, 2, new LogVersion(2, 6400)),
-                List.of(createReport(2, 3, FLOOR), createReport(3, 7, LogVersion.EMPTY)))
-            .decideRecovery(2);
+                createReport(0, 2, new LogVersion(2, 6400)),
+                List.of(createReport(1, 3, FLOOR), createReport(2, 7, LogVersion.EMPTY)))
+            .decideRecovery();
 
     assertEquals(new RecoveryGate.Decision(7, FLOOR, Epoch.NONE, ""), decision);
   }
@@ -74,13 +83,13 @@ class RecoveryGateTest {
             createReport(0, 3, new LogVersion(3, 640), 1025),
             List.of(createReport(1, 3, new LogVersion(3, peerEndPosition), peerObservedPosition)));
 
-    assertEquals(isMissing, reports.isCommitMissing(2));
+    assertEquals(isMissing, reports.isCommitMissing());
   }
 
   private ReportSet completeRound(long firstIncarnation, long secondIncarnation) {
-    gate.addReport(0, gate.getRound(), createReport(firstIncarnation, 1, FLOOR));
-    gate.addReport(1, gate.getRound(), createReport(secondIncarnation, 1, FLOOR));
-    return gate.pollStableReports(createReport(0, 1, FLOOR), 0);
+    gate.addReport(gate.getRound(), createReport(firstIncarnation, 1, FLOOR));
+    gate.addReport(gate.getRound(), createReport(secondIncarnation, 1, FLOOR));
+    return gate.pollStableReports(createReport(0, 1, FLOOR));
   }
 
   private static ReplicaReport createReport(long incarnation, long term, LogVersion version) {
@@ -90,13 +99,16 @@ class RecoveryGateTest {
   private static ReplicaReport createReport(
       long incarnation, long term, LogVersion version, long observedPosition) {
     return new ReplicaReport(
-        1 << incarnation,
+        "r" + Math.min(incarnation, 2),
         incarnation,
         Epoch.NONE,
         0,
         term,
         version,
-        Suspensions.NONE,
+        CONFIGURATION,
+        true,
+        CONFIGURATION.coreNames(),
+        Fence.NONE,
         observedPosition,
         true,
         false,

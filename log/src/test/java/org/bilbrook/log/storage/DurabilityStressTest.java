@@ -122,7 +122,7 @@ class DurabilityStressTest {
             endPosition - RecordView.HEADER_LENGTH,
             endPosition,
             random.nextInt(),
-            Suspensions.NONE);
+            null);
     delivery.installSnapshot(new Snapshot(segmentNumber, segmentNumber, lastRecord, new byte[0]));
   }
 

@@ -24,7 +24,7 @@ class SegmentAllocatorTest {
   @Test
   void leavesNoEmptySegmentBelowSnapshotThatIsInstalledMeanwhile() {
     allocator.doWork();
-    var lastRecord = new Snapshot.LastRecord(1, 1, 64, SEGMENT_LENGTH, 0, Suspensions.NONE);
+    var lastRecord = new Snapshot.LastRecord(1, 1, 64, SEGMENT_LENGTH, 0, null);
     disk.setWriteHook(
         () -> {
           disk.setWriteHook(() -> {});

@@ -88,9 +88,9 @@ class SegmentFilesTest {
     assertThrows(IllegalArgumentException.class, () -> LogDirectory.createLog(directory));
 
     disk.replaceFile(
-        LogFiles.METADATA_NAME, LogFiles.finishContent(LogFiles.allocateContent(9).putInt(4, 4)));
+        LogFiles.METADATA_NAME, LogFiles.finishContent(LogFiles.allocateContent(9).putInt(4, 5)));
     var error = assertThrows(CorruptLogException.class, () -> Metadata.load(disk));
-    assertTrue(error.getMessage().endsWith("has format version 4; expected 1 to 3"));
+    assertTrue(error.getMessage().endsWith("has format version 5; expected 1 to 4"));
   }
 
   @Test

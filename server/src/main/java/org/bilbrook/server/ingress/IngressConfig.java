@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceId from the cluster file; the replicas derive the permanent id from it
  * @param workerCount number of workers of this node, which share its memory
  * @param firmAddress where gateways connect
+ * @param replicas returns the same instance until the replicas change; only the worker calls it
  * @param random supplies the incarnation and the session identifiers, so it must not repeat the
  *     values of another worker or of an earlier process
  */
@@ -26,7 +27,7 @@ public record IngressConfig(
     int workerCount,
     InetSocketAddress firmAddress,
     Security firmSecurity,
-    List<Replica> replicas,
+    Supplier<List<Replica>> replicas,
     IngressSettings settings,
     ClockSettings clockSettings,
     MarketClock marketClock,
@@ -57,7 +58,7 @@ public record IngressConfig(
         workerCount,
         firmAddress,
         firmSecurity,
-        replicas,
+        () -> replicas,
         settings,
         clockSettings,
         marketClock,
@@ -65,10 +66,5 @@ public record IngressConfig(
         random,
         new ReceiptIssuer(new WitnessStore(), null),
         null);
-  }
-
-  /** Copies {@code replicas}. */
-  public IngressConfig {
-    replicas = List.copyOf(replicas);
   }
 }

@@ -13,6 +13,7 @@ import org.bilbrook.server.node.NodeMetrics;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.ReplicaLinks;
 import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -70,19 +71,24 @@ public final class IngressService {
   private static IngressConfig createConfig(
       NodeContext context, int workerIndex, ReceiptIssuer receipts) {
     NodeConfig node = context.getNode();
-    List<IngressConfig.Replica> replicas = new ArrayList<>();
-    for (NodeConfig replica : context.getCluster().getNodes(NodeRole.REPLICA)) {
-      replicas.add(
-          new IngressConfig.Replica(
-              replica.getAddress(replica.ports().getSequencerPort()),
-              Security.forClient(context.getTlsMaterial(), replica.name())));
-    }
+    var replicas =
+        new ReplicaLinks<>(
+            context.getTopology(),
+            node.name(),
+            replica ->
+                new IngressConfig.Replica(
+                    replica.getAddress(replica.ports().getSequencerPort()),
+                    Security.forClient(context.getTlsMaterial(), replica.name())),
+            _ -> {});
     return new IngressConfig(
         context.getCluster().getSourceId(node, workerIndex),
         node.threadCount(),
         node.getBindAddress(node.ports().getFirmPort(workerIndex)),
         Security.forServer(context.getTlsMaterial()),
-        replicas,
+        () -> {
+          replicas.updateLinks();
+          return replicas.getLinks();
+        },
         context.getSettings(IngressSettings.DEFAULTS),
         context.getSettings(ClockSettings.DEFAULTS),
         context.getMarketClock(),

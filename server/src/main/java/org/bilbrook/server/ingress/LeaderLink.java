@@ -101,6 +101,8 @@ final class LeaderLink {
   private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
   private final SourceHeartbeatEncoder heartbeat = new SourceHeartbeatEncoder();
   private final List<Replica> replicas = new ArrayList<>();
+  private final Network network;
+  private final Supplier<List<IngressConfig.Replica>> replicaSource;
   private final RandomGenerator random;
   private final long silenceTimeoutNs;
   private final LeaderProgress progress;
@@ -109,6 +111,7 @@ final class LeaderLink {
   private final Listener listener;
   private final Supplier<FirmRegistry> registry;
 
+  private List<IngressConfig.Replica> followedReplicas = List.of();
   private @Nullable Replica leader;
   private long leaderTerm;
   private long epoch;
@@ -143,9 +146,9 @@ final class LeaderLink {
         .isDraining(Flag.NO);
     heartbeatDueNs = clock.nanoTime();
 
-    for (IngressConfig.Replica replica : config.replicas()) {
-      replicas.add(new Replica(network, replica));
-    }
+    this.network = network;
+    replicaSource = config.replicas();
+    updateReplicas();
   }
 
   /** Returns the connection to a leader that has accepted this source, or null. */
@@ -220,6 +223,7 @@ final class LeaderLink {
     boolean isHeartbeatDue = nowNs - heartbeatDueNs >= 0;
     if (isHeartbeatDue) {
       heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
+      updateReplicas();
     }
     int workCount = 0;
     for (int index = 0; index < replicas.size(); index++) {
@@ -301,6 +305,26 @@ final class LeaderLink {
       }
       connection.send(scratch, 0, message.limit());
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each change replaces the list.
+  private void updateReplicas() {
+    List<IngressConfig.Replica> current = replicaSource.get();
+    if (current == followedReplicas) {
+      return;
+    }
+    for (Replica replica : List.copyOf(replicas)) {
+      if (!current.contains(replica.config)) {
+        replicas.remove(replica);
+        replica.link.close();
+      }
+    }
+    for (IngressConfig.Replica config : current) {
+      if (!followedReplicas.contains(config)) {
+        replicas.add(new Replica(network, config));
+      }
+    }
+    followedReplicas = current;
   }
 
   private DirectBuffer encodeHeartbeat() {
@@ -428,6 +452,7 @@ final class LeaderLink {
   }
 
   private final class Replica implements ConnectionHandler {
+    final IngressConfig.Replica config;
     final ReconnectingLink link;
     final EarlyOutcomes earlyOutcomes = new EarlyOutcomes(marketClock);
     long term;
@@ -435,6 +460,7 @@ final class LeaderLink {
     long lastMessageTimeNs;
 
     Replica(Network network, IngressConfig.Replica replica) {
+      config = replica;
       link = new ReconnectingLink(network, replica.address(), replica.security(), this);
       link.setIdleTimeoutNs(silenceTimeoutNs);
       link.setConnectTimeoutNs(CONNECT_TIMEOUT_NS);

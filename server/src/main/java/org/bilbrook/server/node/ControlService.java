@@ -16,7 +16,6 @@ import org.bilbrook.server.node.admin.RegistryHolder;
 import org.bilbrook.server.node.admin.RegistryPublisher;
 import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.witness.WitnessFile;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.IdlePolicy;
@@ -84,7 +83,7 @@ public final class ControlService {
     context.scheduleDiskTask("witness-file", WitnessFile.SYNC_INTERVAL_NS, file::syncDisk);
     return new RegistrySubscriber(
         network,
-        context.getCluster().getNodes(NodeRole.REPLICA),
+        context.getTopology(),
         replica -> Security.forClient(context.getTlsMaterial(), replica.name()),
         registry,
         context.getWitnessStore(),

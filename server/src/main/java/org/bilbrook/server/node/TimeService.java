@@ -1,16 +1,17 @@
 package org.bilbrook.server.node;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.SystemEpochNanoClock;
-import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.HostClock;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.TimeMesh;
 import org.bilbrook.server.node.time.TimeSynchronizer;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.ScheduledAgent;
@@ -71,35 +72,35 @@ public final class TimeService {
   /** Runs the synchronizer, and keeps its mesh equal to the topology. */
   private static final class TimeAgent implements ScheduledAgent {
     final TimeSynchronizer synchronizer;
-    private final TimeMesh mesh;
     private final NodeContext context;
-    private ClusterConfig followedCluster;
+    private LiveTopology.State followedState;
 
     TimeAgent(NodeContext context, Network network, HostClock host) {
       this.context = context;
-      followedCluster = context.getCluster();
+      followedState = context.getTopology().getState();
       NodeConfig node = context.getNode();
       List<TimeMesh.Member> members = listMembers();
-      mesh =
+      var mesh =
           new TimeMesh(
               network,
               host,
               context.getPeerTable(),
               members,
-              followedCluster.getNodes(NodeRole.REPLICA).size(),
+              countReplicas(),
               members.stream().map(TimeMesh.Member::name).toList().indexOf(node.name()));
       network.listen(
           node.getBindAddress(node.ports().getTimePort(node.role())),
           Security.forMutualServer(context.getTlsMaterial()),
           mesh::acceptPeer);
       synchronizer = new TimeSynchronizer(host, mesh);
+      synchronizer.setMembers(members, countReplicas(), followedState.coreNames());
     }
 
     @Override
     public int doWork() {
-      if (!followedCluster.equals(context.getTopology().getCluster())) {
-        followedCluster = context.getTopology().getCluster();
-        mesh.setMembers(listMembers());
+      if (!followedState.cluster().equals(context.getTopology().getCluster())) {
+        followedState = context.getTopology().getState();
+        synchronizer.setMembers(listMembers(), countReplicas(), followedState.coreNames());
       }
       return synchronizer.doWork();
     }
@@ -114,10 +115,16 @@ public final class TimeService {
       return synchronizer.roleName();
     }
 
+    private int countReplicas() {
+      return followedState.cluster().getNodes(NodeRole.REPLICA).size();
+    }
+
     private List<TimeMesh.Member> listMembers() {
       return Stream.concat(
-              context.getCluster().getNodes(NodeRole.REPLICA).stream(),
-              followedCluster.getNodes().stream().filter(it -> it.role() != NodeRole.REPLICA))
+              followedState.cluster().getNodes(NodeRole.REPLICA).stream()
+                  .sorted(Comparator.comparing(NodeConfig::name)),
+              followedState.cluster().getNodes().stream()
+                  .filter(it -> it.role() != NodeRole.REPLICA))
           .map(
               it ->
                   new TimeMesh.Member(

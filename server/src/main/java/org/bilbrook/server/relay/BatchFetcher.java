@@ -34,7 +34,6 @@ final class BatchFetcher implements Agent {
 
   private final TreeNode node;
   private final RelayState state;
-  private final int replicaCount;
   private final List<FetchLink> links = new ArrayList<>();
   private final Queue<Fetch> submitted = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Fetch> gapFetches = new ArrayDeque<>();
@@ -48,7 +47,6 @@ final class BatchFetcher implements Agent {
   BatchFetcher(TreeNode node, RelayState state) {
     this.node = node;
     this.state = state;
-    replicaCount = node.cluster().getNodes(NodeRole.REPLICA).size();
     followedCluster = node.cluster();
     updateLinks();
   }
@@ -108,7 +106,7 @@ final class BatchFetcher implements Agent {
       NodeConfig sibling = edges.get(distance);
       addLink(previousLinks, sibling, sibling.ports().getFirmReplayPort(0));
     }
-    List<NodeConfig> replicas = new ArrayList<>(node.cluster().getNodes(NodeRole.REPLICA));
+    List<NodeConfig> replicas = new ArrayList<>(followedCluster.getNodes(NodeRole.REPLICA));
     Collections.rotate(replicas, -edgeIndex);
     replicas.forEach(replica -> addLink(previousLinks, replica, replica.ports().getReplayPort()));
     previousLinks.removeAll(links);
@@ -272,17 +270,18 @@ final class BatchFetcher implements Agent {
    * and a minority may not know that a later leader has released more.
    */
   private FetchResult combineFailures(Fetch fetch) {
+    List<String> coreNames = node.topology().getState().coreNames();
     List<FetchResult> results =
         links.stream()
             .map(FetchLink::getSource)
-            .filter(source -> source.role() == NodeRole.REPLICA)
+            .filter(source -> coreNames.contains(source.name()))
             .map(source -> fetch.resultsBySource.get(source.name()))
             .filter(Objects::nonNull)
             .toList();
     for (Status status : List.of(Status.BEFORE_START, Status.BEYOND_END)) {
       List<FetchResult> failures =
           results.stream().filter(result -> result.status() == status).toList();
-      if (failures.size() > replicaCount / 2) {
+      if (failures.size() > coreNames.size() / 2) {
         return failures.getLast();
       }
     }

@@ -14,6 +14,7 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.StripeLayout;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.node.topology.ReplicaLinks;
 import org.jspecify.annotations.Nullable;
 
 /** A relay's links toward the leader, which follow the topology. */
@@ -48,7 +49,7 @@ final class ParentRelays {
   private final ParentLink.Receiver receiver;
   private final List<ParentLink> links = new ArrayList<>();
   private final ArrayDeque<ReplacedLink> replacedLinks = new ArrayDeque<>();
-  private final List<ReportLink> reportLinks = new ArrayList<>();
+  private final @Nullable ReplicaLinks<ReportLink> reportLinks;
   private LiveTopology.@Nullable State followedState;
   private boolean isRoot;
 
@@ -58,18 +59,21 @@ final class ParentRelays {
     this.isEdge = isEdge;
     this.receiver = receiver;
     updateLinks(new LiveTopology(node.cluster()).getState(), 0);
-    if (node.settings().edgeForwarding()) {
-      node.cluster()
-          .getNodes(NodeRole.REPLICA)
-          .forEach(replica -> reportLinks.add(new ReportLink(node, replica)));
-    }
+    reportLinks =
+        node.settings().edgeForwarding()
+            ? new ReplicaLinks<>(
+                node.topology(), "", it -> new ReportLink(node, it), it -> it.link.close())
+            : null;
   }
 
   /** Follows the topology, reconnects, and applies the timeouts. */
   void maintainLinks(long lastKeyBatchNumber, long nowNs) {
     followTopology(lastKeyBatchNumber);
     links.forEach(ParentLink::maintainLink);
-    reportLinks.forEach(it -> it.link.doWork());
+    if (reportLinks != null) {
+      reportLinks.updateLinks();
+      reportLinks.getLinks().forEach(it -> it.link.doWork());
+    }
     while (!replacedLinks.isEmpty() && nowNs - replacedLinks.getFirst().closeTimeNs >= 0) {
       replacedLinks.removeFirst().link.close();
     }
@@ -103,8 +107,8 @@ final class ParentRelays {
 
   /** Reports reach every replica, so that a new leader already knows the tree. */
   void sendReport(DirectBuffer report, int length) {
-    if (!reportLinks.isEmpty()) {
-      reportLinks.forEach(it -> it.link.send(report, 0, length));
+    if (reportLinks != null) {
+      reportLinks.getLinks().forEach(it -> it.link.send(report, 0, length));
       return;
     }
     int pathCount = isRoot ? links.size() : REPORT_PATH_COUNT;

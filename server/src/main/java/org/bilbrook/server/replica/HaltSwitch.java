@@ -91,7 +91,6 @@ final class HaltSwitch {
   void recordFeedState(boolean isReachable, long elapsedNs) {
     boolean wasFeedDown = isFeedDown();
     feedOutageNs = isReachable ? 0 : feedOutageNs + elapsedNs;
-    log.setHalted(isFeedDown() || decision.findHaltCause(log) != null);
     if (isFeedDown() != wasFeedDown) {
       LOG.warn(wasFeedDown ? "Resuming: an edge relay reports" : "Halting: no edge relay reports");
     }

@@ -37,7 +37,7 @@ public final class ClusterInitializer {
       """
 
       # One [[nodes]] table for each process. `bilbrook member` adds and removes them.
-      #   role            replica (3 or 5 of them), ingress or relay
+      #   role            replica (3 or 5, and spares), ingress or relay
       #   host            address at which nodes and firms reach the node
       #   bind            address on which the node listens; default: host
       #   base_port       first of the node's ports: 9 for a replica, otherwise 3 + 4 x threads

@@ -1,6 +1,5 @@
 package org.bilbrook.server.setup;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,15 +16,21 @@ public final class ClusterValues {
 
   private ClusterValues() {}
 
-  /** Describes a running node's file, with the ingresses and relays of its topology. */
+  /**
+   * Describes a running node's file, with the nodes of its topology. It starts from the replicas'
+   * addresses in the file, so those count.
+   */
   public static Map<String, String> describeCluster(LiveTopology topology) {
     ClusterConfig file = topology.getFile();
-    List<NodeConfig> nodes = new ArrayList<>(file.getNodes(NodeRole.REPLICA));
-    topology.get().members().stream()
-        .filter(member -> member.role() != NodeRole.REPLICA)
-        .forEach(
-            member -> nodes.add(member.withParents(member.configuredParents()).toConfig(file)));
-    return describeCluster(file.withNodes(nodes));
+    return describeCluster(
+        file.withNodes(
+            topology.get().members().stream()
+                .map(
+                    it ->
+                        it.role() == NodeRole.REPLICA && file.findNode(it.name()) != null
+                            ? file.getNode(it.name())
+                            : it.withParents(it.configuredParents()).toConfig(file))
+                .toList()));
   }
 
   /** Returns the name, each setting and each node, without the keys that only its host reads. */
@@ -38,9 +43,7 @@ public final class ClusterValues {
           "node " + node.name(),
           "%s at %s:%d (zone %s, threads %d, parents %s)"
               .formatted(
-                  node.role() == NodeRole.REPLICA
-                      ? node.role() + " " + (cluster.getRoleIndex(node) + 1)
-                      : node.role(),
+                  node.role(),
                   node.host(),
                   node.ports().basePort(),
                   node.zone(),

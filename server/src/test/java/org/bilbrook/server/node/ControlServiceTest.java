@@ -381,8 +381,10 @@ class ControlServiceTest {
   }
 
   @Test
-  void refusesIngressWhoseFileHasAnotherReplicaSet() throws Exception {
-    String text = Files.readString(cluster.getFile()).replace("replica-3", "replica-4");
+  void refusesIngressWhoseFileHasAnotherClusterName() throws Exception {
+    String text =
+        Files.readString(cluster.getFile())
+            .replace("name = \"" + cluster.getName() + "\"", "name = \"other\"");
     cluster = ClusterConfig.parse(text, cluster.getFile());
     NodeRuntime other = createRuntime("ingress-2");
     ControlService.start(other, null);
@@ -391,7 +393,7 @@ class ControlServiceTest {
         Poller.waitUntil(
             () ->
                 other.getFirmRegistry().get().isLoaded()
-                    || other.collectStatus().toString().contains("replica 3=replica-4"),
+                    || other.collectStatus().toString().contains("cluster name=other"),
             TIMEOUT));
     assertFalse(other.getFirmRegistry().get().isLoaded());
   }

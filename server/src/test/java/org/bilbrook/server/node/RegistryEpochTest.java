@@ -13,8 +13,10 @@ import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.node.admin.RegistryHolder;
 import org.bilbrook.server.node.admin.RegistryPublisher;
 import org.bilbrook.server.node.admin.RegistrySubscriber;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
@@ -39,17 +41,21 @@ class RegistryEpochTest {
 
   @BeforeEach
   void startSubscriber(@TempDir Path directory) throws IOException {
+    ClusterConfig cluster;
     try (var ports = new PortAllocator()) {
-      replicas =
-          LocalTopology.createDefault()
-              .initializeCluster(directory, ports)
-              .getNodes(NodeRole.REPLICA);
+      cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
     }
+    replicas = cluster.getNodes(NodeRole.REPLICA);
     simulation.setTickNs(1_000_000);
     SimulatedNetwork network = simulation.createNetwork("ingress-1");
     network.addAgent(
         new RegistrySubscriber(
-            network, replicas, _ -> Security.PLAIN, holder, new WitnessStore(), () -> utcTimeMs));
+            network,
+            new LiveTopology(cluster),
+            _ -> Security.PLAIN,
+            holder,
+            new WitnessStore(),
+            () -> utcTimeMs));
   }
 
   @Test

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.bilbrook.log.MemberRequest;
 import org.bilbrook.server.node.admin.CertificateAuthority;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.MemberChanges;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.relay.TreeAgent.TreeStatus;
@@ -152,6 +154,26 @@ class LoggedTopologyTest {
   }
 
   @Test
+  void replacesEveryReplicaThroughFiveWithContinuousMarketTime() throws IOException {
+    long initialRefusalCount = countRefusals();
+    addReplica("replica-4");
+    removeReplica("replica-1", "replica-4");
+    addReplica("replica-5");
+    addReplica("replica-6");
+    assertEquals(5, getTopology(run.findLeader()).listCoreNames().size());
+    removeReplica("replica-2", "");
+    removeReplica("replica-3", "");
+
+    List<String> expectedNames = List.of("replica-4", "replica-5", "replica-6");
+    assertEquals(expectedNames, getTopology(findService("ingress-1")).listCoreNames());
+    assertEquals(initialRefusalCount, countRefusals());
+    run.assertTrading();
+    run.findLeader().crash();
+    assertTrue(run.awaitTrading(5000));
+    run.assertPromisesKept();
+  }
+
+  @Test
   void disconnectsRemovedRelayThatKeepsRunning() {
     ServiceHost root =
         findService(getTopology(run.findLeader()).findMember("relay-1").parents().getFirst());
@@ -184,14 +206,50 @@ class LoggedTopologyTest {
             Path.of(name));
     commitChange(it -> changes.addMember(it, node));
     ClusterConfig file = run.findLeader().getContext().getTopology().getCluster();
-    var host = new ServiceHost(run.cluster, file.getNode(name), 500_000);
+    ServiceHost host =
+        node.role() == NodeRole.REPLICA
+            ? new ReplicaHost(run.cluster, file, file.getNode(name), 10_000)
+            : new ServiceHost(run.cluster, file.getNode(name), 500_000);
     host.file = file;
+    if (host instanceof ReplicaHost replica) {
+      replica.log.setDisk(replica.log.createEmptyDisk());
+      completeRequest(new MemberRequest.Add(replica.log.getMember()));
+      run.cluster.replicas.add(replica);
+    }
     new CertificateAuthority(new CertificateStore(host.file)).issueCertificate(name);
     host.start();
     run.cluster.services.add(host);
     run.cluster.hosts.add(host);
     runWithoutPause(3000);
     return host;
+  }
+
+  private void addReplica(String name) throws IOException {
+    ServiceHost added = addService(name, findService("replica-1").config);
+    assertEquals(List.of(), added.getContext().findUnmetConditions());
+  }
+
+  private void removeReplica(String name, String successorName) {
+    ServiceHost removed = findService(name);
+    removed.expectedFailures = new HashSet<>();
+    completeRequest(new MemberRequest.Remove(name, successorName));
+    runWithoutPause(600);
+    assertEquals(Set.of(name + " has been removed from the cluster"), removed.expectedFailures);
+    removed.crash();
+  }
+
+  private void completeRequest(MemberRequest request) {
+    for (int attempt = 0; attempt < 50; attempt++) {
+      if (run.findLeader().log.getLog().getConsensus().pollRequest(request).isEmpty()) {
+        return;
+      }
+      runWithoutPause(100);
+    }
+    throw new AssertionError(request + " is not complete\n" + run.cluster.describeState());
+  }
+
+  private long countRefusals() {
+    return run.cluster.gateways.stream().mapToLong(GatewayHost::getRefusalCount).sum();
   }
 
   private void removeService(String name) {
@@ -217,6 +275,16 @@ class LoggedTopologyTest {
           run.cluster.gateways.stream().anyMatch(it -> it.getLastAcknowledgedTrueTimeNs() > startNs)
               && run.cluster.participants.stream()
                   .allMatch(it -> it.getLastOnTimeTrueTimeNs() > startNs),
+          run.cluster::describeState);
+      assertTrue(
+          run.cluster.services.stream()
+              .filter(
+                  it ->
+                      it.isRunning()
+                          && run.cluster.config.findNode(it.name) != null
+                          && it.expectedFailures == null)
+              .allMatch(
+                  it -> it.getMarketClock().isSynchronized() && !it.getMarketClock().isDoubtful()),
           run.cluster::describeState);
     }
   }

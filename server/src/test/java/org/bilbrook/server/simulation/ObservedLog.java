@@ -81,11 +81,6 @@ final class ObservedLog implements ReplicatedLog, LogListener {
   }
 
   @Override
-  public void setHalted(boolean isHalted) {
-    log.setHalted(isHalted);
-  }
-
-  @Override
   public void reportObservedCommit(long index) {
     log.reportObservedCommit(index);
   }

@@ -5,12 +5,13 @@ import java.util.List;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.SimulatedReplica;
-import org.bilbrook.log.consensus.GateBypass;
+import org.bilbrook.log.consensus.ConsensusProbe;
 import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.server.node.TopologyService;
 import org.bilbrook.server.node.admin.AdminAcceptor;
 import org.bilbrook.server.node.admin.RegistryHolder;
 import org.bilbrook.server.node.admin.RegistryPublisher;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
@@ -38,9 +39,14 @@ final class ReplicaHost extends ServiceHost {
   private boolean isDiskReplaced;
 
   ReplicaHost(SimulatedCluster cluster, NodeConfig config, long maxClockErrorNs) {
+    this(cluster, cluster.config, config, maxClockErrorNs);
+  }
+
+  ReplicaHost(
+      SimulatedCluster cluster, ClusterConfig file, NodeConfig config, long maxClockErrorNs) {
     super(cluster, config, maxClockErrorNs);
-    List<String> names =
-        cluster.config.getNodes(NodeRole.REPLICA).stream().map(NodeConfig::name).toList();
+    this.file = file;
+    List<String> names = file.getNodes(NodeRole.REPLICA).stream().map(NodeConfig::name).toList();
     log =
         new SimulatedReplica(simulation, name, names, LOG_SETTINGS, cluster.limits.segmentLength());
     log.setMonotonicClock(monotonicClock);
@@ -53,8 +59,9 @@ final class ReplicaHost extends ServiceHost {
     log.getDisk().schedulePowerLoss(0);
     LogReplica replica = log.start();
     if (cluster.bug == PlantedBug.NO_RECOVERY_GATE && isDiskReplaced) {
-      GateBypass.openGate(replica.getConsensus());
+      new ConsensusProbe(replica.getConsensus()).bypassGate();
     }
+    getContext().getTopology().setConfigurationSource(replica::getConfiguration);
     var outcomeQueries = new OutcomeQueryChannel();
     BatchDistributor distributor = ReleaseService.start(getContext(), replica, outcomeQueries);
     sequencer =

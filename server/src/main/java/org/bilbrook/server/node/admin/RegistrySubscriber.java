@@ -1,6 +1,5 @@
 package org.bilbrook.server.node.admin;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,8 @@ import org.bilbrook.protocol.sbe.admin.HeartbeatDecoder;
 import org.bilbrook.protocol.sbe.admin.LineageUpdateDecoder;
 import org.bilbrook.protocol.sbe.admin.RegistryUpdateDecoder;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.node.topology.ReplicaLinks;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.LineageCodec;
 import org.bilbrook.server.node.witness.WitnessStore;
@@ -46,7 +47,8 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   private final WitnessStore witness;
   private final LongSupplier utcClockMs;
   private final AdminCodec codec = new AdminCodec();
-  private final Map<String, ReconnectingLink> links = new LinkedHashMap<>();
+  private final LiveTopology topology;
+  private final ReplicaLinks<Map.Entry<String, ReconnectingLink>> links;
   private final Map<Connection, Long> epochsByConnection = new LinkedHashMap<>();
   private final Map<String, String> unreachableReplicas = new ConcurrentSkipListMap<>();
 
@@ -60,7 +62,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   /** Loads no registry while {@code utcClockMs} returns 0, since its tokens may have expired. */
   public RegistrySubscriber(
       Network network,
-      List<NodeConfig> replicas,
+      LiveTopology topology,
       Function<NodeConfig, Security> securityFactory,
       RegistryHolder holder,
       WitnessStore witness,
@@ -68,16 +70,25 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     this.witness = witness;
     this.utcClockMs = utcClockMs;
     this.holder = holder;
-    for (NodeConfig replica : replicas) {
-      var link =
-          new ReconnectingLink(
-              network,
-              replica.getAddress(replica.ports().getAdminPort()),
-              securityFactory.apply(replica),
-              this);
-      link.setIdleTimeoutNs(IDLE_TIMEOUT_NS);
-      links.put(replica.name(), link);
-    }
+    this.topology = topology;
+    links =
+        new ReplicaLinks<>(
+            topology,
+            "",
+            replica -> {
+              var link =
+                  new ReconnectingLink(
+                      network,
+                      replica.getAddress(replica.ports().getAdminPort()),
+                      securityFactory.apply(replica),
+                      this);
+              link.setIdleTimeoutNs(IDLE_TIMEOUT_NS);
+              return Map.entry(replica.name(), link);
+            },
+            entry -> {
+              entry.getValue().close();
+              unreachableReplicas.remove(entry.getKey());
+            });
   }
 
   /** Returns the reason for each replica to which this node has no connection. Thread-safe. */
@@ -96,13 +107,15 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     int additionCount = witness.getAdditionCount();
     if (additionCount != reportedAdditionCount) {
       reportedAdditionCount = additionCount;
-      links.values().stream()
+      links.getLinks().stream()
+          .map(Map.Entry::getValue)
           .map(ReconnectingLink::getConnection)
           .filter(Objects::nonNull)
           .forEach(this::sendReport);
     }
     int workCount = 0;
-    for (Map.Entry<String, ReconnectingLink> entry : links.entrySet()) {
+    links.updateLinks();
+    for (Map.Entry<String, ReconnectingLink> entry : links.getLinks()) {
       ReconnectingLink link = entry.getValue();
       if (link.isConnected()) {
         unreachableReplicas.remove(entry.getKey());
@@ -119,7 +132,10 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
             link.getLastCloseReason());
       }
     }
-    holder.setStale(2 * unreachableReplicas.size() >= links.size());
+    List<String> coreNames = topology.getState().coreNames();
+    holder.setStale(
+        2 * coreNames.stream().filter(unreachableReplicas::containsKey).count()
+            >= coreNames.size());
     return workCount;
   }
 
@@ -217,8 +233,15 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   }
 
   private boolean hasMajority(long epoch) {
+    List<String> coreNames = topology.getState().coreNames();
+    long replicaCount =
+        links.getLinks().stream()
+            .filter(it -> coreNames.contains(it.getKey()))
+            .filter(
+                it -> Objects.equals(epochsByConnection.get(it.getValue().getConnection()), epoch))
+            .count();
     return epoch != ConfigurationStore.History.UNKNOWN.epoch()
-        && 2 * Collections.frequency(epochsByConnection.values(), epoch) > links.size();
+        && 2 * replicaCount > coreNames.size();
   }
 
   private boolean isLossReported() {

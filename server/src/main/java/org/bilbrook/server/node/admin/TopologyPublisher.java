@@ -3,10 +3,13 @@ package org.bilbrook.server.node.admin;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.admin.IdentityProbeEncoder;
 import org.bilbrook.protocol.sbe.admin.NodeAnnouncementDecoder;
@@ -59,6 +62,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
   private final Map<Connection, Subscriber> subscribers = new LinkedHashMap<>();
   private CompletableFuture<Boolean> reconciliation = CompletableFuture.completedFuture(true);
   private Topology publishedTopology = Topology.EMPTY;
+  private @Nullable Configuration reconciledConfiguration;
   private boolean isReconciliationDue;
   private long probeTimeNs;
   private volatile List<Conflict> conflicts = List.of();
@@ -101,6 +105,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
       subscribers.forEach(this::sendTopology);
       nodeConnections.closeRemoved(publishedTopology);
     }
+    isReconciliationDue |= !Objects.equals(reconciledConfiguration, topology.getConfiguration());
     if (!store.isLeader()) {
       isReconciliationDue = true;
     } else if ((isReconciliationDue || isProbeDue) && reconciliation.isDone()) {
@@ -145,13 +150,19 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     Map<String, Announcement> announcements = identities.copyAnnouncements();
     announcements.put(ownName, ownAnnouncement);
     Topology current = topology.get();
+    Configuration configuration = topology.getConfiguration();
+    reconciledConfiguration = configuration;
+    UnaryOperator<Topology> update =
+        it ->
+            TopologyReconciler.reconcileTopology(
+                configuration == null
+                    ? it
+                    : TopologyReconciler.reconcileReplicas(it, topology.getFile(), configuration),
+                topology.getFile(),
+                announcements);
     try {
-      if (current.version() == 0
-          || !TopologyReconciler.reconcileTopology(current, topology.getFile(), announcements)
-              .equals(current)) {
-        reconciliation =
-            topology.submitChange(
-                it -> TopologyReconciler.reconcileTopology(it, topology.getFile(), announcements));
+      if (current.version() == 0 || !update.apply(current).equals(current)) {
+        reconciliation = topology.submitChange(update);
       }
     } catch (IllegalArgumentException e) {
       LOG.warn("An announcement conflicts with the logged topology: {}", e.getMessage());

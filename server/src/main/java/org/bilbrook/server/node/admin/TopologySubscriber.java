@@ -1,7 +1,5 @@
 package org.bilbrook.server.node.admin;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -11,10 +9,10 @@ import org.bilbrook.protocol.sbe.admin.IdentityProbeDecoder;
 import org.bilbrook.protocol.sbe.admin.NodeAnnouncementEncoder;
 import org.bilbrook.protocol.sbe.admin.TopologyUpdateDecoder;
 import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.Announcement;
 import org.bilbrook.server.node.topology.IdentityTable.Verdict;
 import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.node.topology.ReplicaLinks;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.node.topology.TopologyCodec;
 import org.bilbrook.transport.Connection;
@@ -38,7 +36,7 @@ public final class TopologySubscriber implements Agent {
   private final Supplier<FirmRegistry> registry;
   private final Consumer<String> refusalHandler;
   private final AdminCodec codec = new AdminCodec();
-  private final List<Replica> replicas = new ArrayList<>();
+  private final ReplicaLinks<Replica> replicas;
   private long registryEpoch;
 
   /**
@@ -61,18 +59,20 @@ public final class TopologySubscriber implements Agent {
     this.registry = registry;
     this.refusalHandler = refusalHandler;
     TlsMaterial ungatedMaterial = material.withLocator(topology::locatePeer);
-    for (NodeConfig replica : topology.getFile().getNodes(NodeRole.REPLICA)) {
-      if (!replica.name().equals(ownName)) {
-        replicas.add(new Replica(network, replica, ungatedMaterial));
-      }
-    }
+    replicas =
+        new ReplicaLinks<>(
+            topology,
+            ownName,
+            it -> new Replica(network, it, ungatedMaterial),
+            it -> it.link.close());
   }
 
   @Override
   public int doWork() {
     int workCount = 0;
     boolean isAnyReachable = false;
-    for (Replica replica : replicas) {
+    replicas.updateLinks();
+    for (Replica replica : replicas.getLinks()) {
       workCount += replica.link.doWork();
       replica.hasFailed |= replica.link.getFailureCount() > 0;
       isAnyReachable |= !replica.hasFailed;
@@ -82,7 +82,7 @@ public final class TopologySubscriber implements Agent {
     }
     if (registryEpoch != registry.get().getEpoch()) {
       registryEpoch = registry.get().getEpoch();
-      replicas.forEach(Replica::offerTopology);
+      replicas.getLinks().forEach(Replica::offerTopology);
     }
     return workCount;
   }
@@ -99,7 +99,7 @@ public final class TopologySubscriber implements Agent {
   private void countVerdicts() {
     int balance = 0;
     String holderAddress = "";
-    for (Replica replica : replicas) {
+    for (Replica replica : replicas.getLinks()) {
       int weight = replica.isLeader ? 3 : 2;
       if (replica.verdict == Verdict.ADMITTED) {
         balance += weight;

@@ -1,6 +1,5 @@
 package org.bilbrook.server.node.config;
 
-import java.util.HashMap;
 import java.util.Map;
 import org.bilbrook.transport.MembershipClaims;
 
@@ -11,17 +10,9 @@ import org.bilbrook.transport.MembershipClaims;
 public final class ClusterClaims {
   private ClusterClaims() {}
 
-  /** Returns the claims of every node: the cluster and its replicas. */
+  /** Returns the claims of every node. The log decides who the replicas are. */
   public static MembershipClaims createClaims(ClusterConfig cluster) {
-    Map<String, String> offered = new HashMap<>();
-    offered.put("cluster name", cluster.getName());
-    offered.put("replica count", Integer.toString(cluster.getNodes(NodeRole.REPLICA).size()));
-    cluster.getNodes(NodeRole.REPLICA).forEach(replica -> addIndexClaim(offered, cluster, replica));
+    Map<String, String> offered = Map.of("cluster name", cluster.getName());
     return new MembershipClaims(offered, offered);
-  }
-
-  private static void addIndexClaim(
-      Map<String, String> claims, ClusterConfig cluster, NodeConfig node) {
-    claims.put(node.role() + " " + (cluster.getRoleIndex(node) + 1), node.name());
   }
 }

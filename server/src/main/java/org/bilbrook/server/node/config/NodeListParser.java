@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.bilbrook.log.Configuration;
 
 /** Parses and validates the {@code [[nodes]]} tables of the cluster file. */
 final class NodeListParser {
@@ -26,8 +27,10 @@ final class NodeListParser {
     }
     for (NodeRole role : NodeRole.values()) {
       long nodeCount = nodes.stream().filter(node -> node.role() == role).count();
-      if (role == NodeRole.REPLICA ? nodeCount != 3 && nodeCount != 5 : nodeCount == 0) {
-        String expected = role == NodeRole.REPLICA ? "3 or 5" : "1 or more";
+      if (role == NodeRole.REPLICA
+          ? nodeCount < Configuration.MIN_CORE_COUNT || nodeCount > Configuration.MAX_MEMBER_COUNT
+          : nodeCount == 0) {
+        String expected = role == NodeRole.REPLICA ? "3 to 9" : "1 or more";
         throw root.createError(
             "nodes",
             "expected " + expected + " nodes with role " + role + ", but got " + nodeCount);

@@ -44,11 +44,11 @@ final class PeerLink implements ConnectionHandler {
   private final TimeProbeEncoder encoder = new TimeProbeEncoder();
   private final TimeProbeDecoder decoder = new TimeProbeDecoder();
   private final JumpDetector jumpDetector = new JumpDetector();
-  private final int peerIndex;
   private final String peerName;
   private final HostClock host;
   private final PeerTable peerTable;
 
+  private int peerIndex;
   private @Nullable Connection connection;
   private long probeIntervalNs = PROBE_INTERVAL_NS;
   private long sendTimeNs;
@@ -156,6 +156,10 @@ final class PeerLink implements ConnectionHandler {
     return jumpDetector.isContradicted()
         && jumpSource != JumpSource.PEER
         && nowNs - receiveTimeNs <= STALE_NS;
+  }
+
+  void setPeerIndex(int index) {
+    peerIndex = index;
   }
 
   void closeConnection(String reason) {

@@ -36,11 +36,11 @@ public final class TimeMesh {
   private final HostClock host;
   private final PeerTable peerTable;
   private final String ownName;
-  private final int replicaCount;
   private final List<PeerLink> links = new ArrayList<>();
   private final List<ReconnectingLink> connectors = new ArrayList<>();
   private Map<String, Peer> peersByName = Map.of();
   private int ownIndex;
+  private int coreCount;
 
   /**
    * Creates the links of {@code members.get(ownIndex)}.
@@ -57,21 +57,23 @@ public final class TimeMesh {
     this.network = network;
     this.host = host;
     this.peerTable = peerTable;
-    this.replicaCount = replicaCount;
     ownName = members.get(ownIndex).name();
-    setMembers(members);
+    setMembers(
+        members, replicaCount, members.stream().limit(replicaCount).map(Member::name).toList());
   }
 
   /**
-   * Keeps each link that {@code members} also gives this node. The replicas must be unchanged, and
-   * a list without this node is ignored.
+   * Keeps each link that {@code members} also gives this node. A list without this node is ignored.
+   *
+   * @param coreNames the replicas whose clocks define market time
    */
-  public void setMembers(List<Member> members) {
+  public void setMembers(List<Member> members, int replicaCount, List<String> coreNames) {
     int newOwnIndex = members.stream().map(Member::name).toList().indexOf(ownName);
     if (newOwnIndex < 0) {
       return;
     }
-    ownIndex = newOwnIndex;
+    coreCount = coreNames.size();
+    ownIndex = selectViewIndex(ownName, newOwnIndex, coreNames);
     Map<String, Peer> previousPeers = new LinkedHashMap<>(peersByName);
     peersByName = new LinkedHashMap<>();
     long relayIntervalNs =
@@ -80,24 +82,25 @@ public final class TimeMesh {
             PeerLink.PROBE_INTERVAL_NS,
             PeerLink.MAX_PROBE_INTERVAL_NS);
     for (int index = 0; index < members.size(); index++) {
-      int distance = Math.abs(index - ownIndex);
+      int distance = Math.abs(index - newOwnIndex);
       boolean isPeer =
-          Math.min(index, ownIndex) < replicaCount
+          Math.min(index, newOwnIndex) < replicaCount
               || Math.min(distance, members.size() - replicaCount - distance) <= MAX_RING_DISTANCE;
-      if (index == ownIndex || !isPeer) {
+      if (index == newOwnIndex || !isPeer) {
         continue;
       }
       String name = members.get(index).name();
       Peer peer = previousPeers.get(name);
-      if (peer != null && (peer.connector != null) == (index < ownIndex)) {
+      if (peer != null && (peer.connector != null) == (index < newOwnIndex)) {
         previousPeers.remove(name);
       } else {
-        peer = createPeer(index, members.get(index));
+        peer = createPeer(members.get(index), index < newOwnIndex);
       }
       boolean isReplicaToRelay =
-          Math.min(index, ownIndex) < replicaCount
-              && members.get(Math.max(index, ownIndex)).isRelay;
+          Math.min(index, newOwnIndex) < replicaCount
+              && members.get(Math.max(index, newOwnIndex)).isRelay;
       peer.link.setProbeIntervalNs(isReplicaToRelay ? relayIntervalNs : PeerLink.PROBE_INTERVAL_NS);
+      peer.link.setPeerIndex(selectViewIndex(name, index, coreNames));
       peersByName.put(name, peer);
     }
     previousPeers.values().forEach(this::closePeer);
@@ -113,10 +116,15 @@ public final class TimeMesh {
     return (_, _, _, _, _) -> {};
   }
 
-  private Peer createPeer(int index, Member member) {
-    var link = new PeerLink(index, member.name(), host, peerTable);
+  /** The core replicas have the lowest indexes. */
+  private static int selectViewIndex(String name, int memberIndex, List<String> coreNames) {
+    return coreNames.contains(name) ? coreNames.indexOf(name) : coreNames.size() + memberIndex;
+  }
+
+  private Peer createPeer(Member member, boolean isConnector) {
+    var link = new PeerLink(0, member.name(), host, peerTable);
     links.add(link);
-    if (index > ownIndex) {
+    if (!isConnector) {
       return new Peer(link, null);
     }
     var connector = new ReconnectingLink(network, member.address(), member.security(), link);
@@ -143,7 +151,7 @@ public final class TimeMesh {
   }
 
   int getReplicaCount() {
-    return replicaCount;
+    return coreCount;
   }
 
   int getLinkCount() {

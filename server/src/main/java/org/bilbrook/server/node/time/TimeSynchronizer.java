@@ -75,11 +75,11 @@ public final class TimeSynchronizer implements ScheduledAgent {
 
   private final HostClock host;
   private final TimeMesh mesh;
-  private final int ownIndex;
-  private final int replicaCount;
   private final SteeredMarketClock clock;
   private final WallClockFollower wallClocks;
   private final long startTimeNs;
+  private int ownIndex;
+  private int replicaCount;
   private long updateTimeNs;
   private long stepFloorNs;
   private long utcTimeNs;
@@ -105,6 +105,19 @@ public final class TimeSynchronizer implements ScheduledAgent {
     startTimeNs = host.monotonicClock().nanoTime();
     updateTimeNs = startTimeNs;
     ownTime = createOwnTime(startTimeNs);
+  }
+
+  /** See {@link TimeMesh#setMembers}. A reference that stays a core replica stays the reference. */
+  public void setMembers(
+      List<TimeMesh.Member> members, int allReplicaCount, List<String> coreNames) {
+    boolean isReference = referenceIndex == ownIndex;
+    mesh.setMembers(members, allReplicaCount, coreNames);
+    if (ownIndex != mesh.getOwnIndex()) {
+      ownIndex = mesh.getOwnIndex();
+      referenceIndex = isReference ? ownIndex : -1;
+    }
+    replicaCount = mesh.getReplicaCount();
+    wallClocks.setReplicaCount(replicaCount);
   }
 
   public MarketClock getClock() {

@@ -24,7 +24,7 @@ final class WallClockFollower {
   private static final int AVERAGED_SAMPLE_COUNT = 40;
 
   private final HostClock host;
-  private final int replicaCount;
+  private int replicaCount;
   private long sampleTimeNs;
   private long sampleOffsetNs;
   private int sampleCount;
@@ -37,6 +37,10 @@ final class WallClockFollower {
     this.replicaCount = replicaCount;
     sampleOffsetNs = host.measureOffsetNs();
     sampleTimeNs = host.monotonicClock().nanoTime();
+  }
+
+  void setReplicaCount(int count) {
+    replicaCount = count;
   }
 
   /** Returns the mean rate of this host's real-time clock against its oscillator, minus 1. */

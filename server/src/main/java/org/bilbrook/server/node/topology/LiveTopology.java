@@ -10,7 +10,9 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bilbrook.client.Endpoint;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -25,8 +27,14 @@ public final class LiveTopology implements Supplier<Topology> {
   /** A submitted change. */
   public record Change(UnaryOperator<Topology> update, CompletableFuture<Boolean> result) {}
 
-  /** A topology of {@code epoch}, and the cluster file with its members. */
-  public record State(long epoch, Topology topology, ClusterConfig cluster) {}
+  /**
+   * A topology of {@code epoch}.
+   *
+   * @param cluster the cluster file with its members
+   * @param coreNames see {@link Topology#listCoreNames}
+   */
+  public record State(
+      long epoch, Topology topology, ClusterConfig cluster, List<String> coreNames) {}
 
   private static final int MAX_ENDPOINT_COUNT = 16;
 
@@ -38,11 +46,13 @@ public final class LiveTopology implements Supplier<Topology> {
 
   private volatile State state;
   private volatile boolean isIdentityUnchecked;
+  private volatile Supplier<@Nullable Configuration> configurationSource = () -> null;
 
   public LiveTopology(ClusterConfig file) {
     this.file = file;
     knownNodes.addAll(file.getNodes());
-    state = new State(0, Topology.fromCluster(file), file);
+    Topology initial = Topology.fromCluster(file);
+    state = new State(0, initial, file, initial.listCoreNames());
   }
 
   @Override
@@ -96,10 +106,21 @@ public final class LiveTopology implements Supplier<Topology> {
   public synchronized void adoptTopology(long epoch, Topology topology) {
     if (topology.version() > 0
         && (epoch != state.epoch || topology.version() > state.topology.version())) {
-      ClusterConfig cluster = topology.applyTo(file);
+      Topology effective = selectReplicas(topology);
+      ClusterConfig cluster = effective.applyTo(file);
       knownNodes.addAll(cluster.getNodes());
-      state = new State(epoch, topology, cluster);
+      state = new State(epoch, topology, cluster, effective.listCoreNames());
     }
+  }
+
+  /** Sets the source of {@link #getConfiguration}. */
+  public void setConfigurationSource(Supplier<@Nullable Configuration> source) {
+    configurationSource = source;
+  }
+
+  /** Returns the log's committed configuration on its leader, and otherwise null. */
+  public @Nullable Configuration getConfiguration() {
+    return configurationSource.get();
   }
 
   /** While {@code isUnchecked} is true, {@link #locateForService} returns null. */
@@ -134,6 +155,24 @@ public final class LiveTopology implements Supplier<Topology> {
       }
     }
     return address;
+  }
+
+  /**
+   * A cluster file with a replica that {@code topology} has never had is the newer of the two, as
+   * after a restore on other replicas. Its replicas then apply.
+   */
+  private Topology selectReplicas(Topology topology) {
+    List<Member> listed = Topology.fromCluster(file).getMembers(NodeRole.REPLICA);
+    if (listed.stream()
+        .map(Member::name)
+        .allMatch(it -> topology.findMember(it) != null || topology.removedNames().contains(it))) {
+      return topology;
+    }
+    return topology.withMembers(
+        Stream.concat(
+                listed.stream(),
+                topology.members().stream().filter(it -> it.role() != NodeRole.REPLICA))
+            .toList());
   }
 
   /** Returns a view with the active servers of {@code role}, or with all if none is active. */

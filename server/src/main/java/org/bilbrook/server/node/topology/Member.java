@@ -40,7 +40,9 @@ public record Member(
     JOINING,
     ACTIVE,
     /** An operator has begun its removal. */
-    LEAVING
+    LEAVING,
+    /** A replica that is not a core member of the log. */
+    LEARNER
   }
 
   /** Copies the lists. */

@@ -62,6 +62,7 @@ public record MemberChanges(ClusterConfig file) {
       return topology;
     }
     Member old = getMember(topology, oldName);
+    checkNotReplica(old.role());
     checkSameRole(old, successor.role());
     Topology reduced =
         appendMember(topology, successor)
@@ -93,7 +94,6 @@ public record MemberChanges(ClusterConfig file) {
   }
 
   private static Topology appendMember(Topology topology, NodeConfig node) {
-    checkNotReplica(node.role());
     if (topology.removedNames().contains(node.name())) {
       throw new IllegalArgumentException(
           node.name() + " was removed, and its old certificate may still exist; use a new name");
@@ -105,7 +105,8 @@ public record MemberChanges(ClusterConfig file) {
 
   private static void checkNotReplica(NodeRole role) {
     if (role == NodeRole.REPLICA) {
-      throw new IllegalArgumentException("this release cannot change the set of replicas");
+      throw new IllegalArgumentException(
+          "a replica's successor must be added and started first, and then needs no --host");
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bilbrook.core.health.PlacementAction;
 import org.bilbrook.core.health.PlacementHistory;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -51,7 +52,14 @@ public record Topology(
 
   /** Numbers each role's nodes in file order, as the logs of releases before 0.4.0 do. */
   public static Topology fromCluster(ClusterConfig cluster) {
-    return EMPTY.addMembers(cluster.getNodes());
+    int voterCount = Configuration.countInitialVoters(cluster.getNodes(NodeRole.REPLICA).size());
+    return EMPTY
+        .addMembers(cluster.getNodes())
+        .updateMembers(
+            it ->
+                it.role() == NodeRole.REPLICA && it.id() >= voterCount
+                    ? it.withState(Member.State.LEARNER)
+                    : it);
   }
 
   public @Nullable Member findMember(String name) {
@@ -71,6 +79,15 @@ public record Topology(
   public List<Member> listServers(NodeRole role) {
     return getMembers(role).stream()
         .filter(server -> members.stream().noneMatch(it -> it.parents().contains(server.name())))
+        .toList();
+  }
+
+  /** Returns the replicas of which a majority decides outside the log, sorted by name. */
+  public List<String> listCoreNames() {
+    return getMembers(NodeRole.REPLICA).stream()
+        .filter(Member::isActive)
+        .map(Member::name)
+        .sorted()
         .toList();
   }
 

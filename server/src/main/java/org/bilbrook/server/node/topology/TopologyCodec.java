@@ -31,7 +31,8 @@ public final class TopologyCodec {
       List.of(NodeGroup.REPLICA, NodeGroup.INGRESS, NodeGroup.EDGE_RELAY);
 
   private static final List<Member.State> STATES =
-      List.of(Member.State.ACTIVE, Member.State.JOINING, Member.State.LEAVING);
+      List.of(
+          Member.State.ACTIVE, Member.State.JOINING, Member.State.LEAVING, Member.State.LEARNER);
 
   private TopologyCodec() {}
 

@@ -1,9 +1,9 @@
 package org.bilbrook.server.node.topology;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -19,32 +19,51 @@ public final class TopologyReconciler {
   /**
    * Applies the announcements.
    *
-   * @param file the leader's cluster file, whose replicas are those of the log
+   * @param file the leader's cluster file
    * @param announcements of the processes that hold an identity, by node name
    */
   public static Topology reconcileTopology(
       Topology topology, ClusterConfig file, Map<String, Announcement> announcements) {
-    return reconcileReplicas(topology, file.getNodes(NodeRole.REPLICA))
-        .updateMembers(
-            member ->
-                applyAnnouncement(
-                    topology,
-                    member,
-                    file.findNode(member.name()),
-                    announcements.get(member.name())));
+    return topology.updateMembers(
+        member ->
+            applyAnnouncement(
+                topology, member, file.findNode(member.name()), announcements.get(member.name())));
   }
 
-  /** A log may be restored on other replicas. */
-  private static Topology reconcileReplicas(Topology topology, List<NodeConfig> replicas) {
-    Set<String> absentNames =
+  /**
+   * Makes the replicas those of the committed {@code configuration}, and those that an operator is
+   * adding to it. After a restore, the new ones are in the leader's {@code file}.
+   */
+  public static Topology reconcileReplicas(
+      Topology topology, ClusterConfig file, Configuration configuration) {
+    Set<String> retiredNames =
         topology.getMembers(NodeRole.REPLICA).stream()
             .map(Member::name)
-            .filter(name -> replicas.stream().noneMatch(it -> it.name().equals(name)))
+            .filter(configuration::isRetired)
             .collect(Collectors.toSet());
-    return topology
-        .removeMembers(absentNames)
+    Topology reduced = topology.removeMembers(retiredNames);
+    return reduced
+        .withMembers(
+            reduced.members().stream()
+                .filter(
+                    it ->
+                        it.role() != NodeRole.REPLICA
+                            || it.state() == Member.State.JOINING
+                            || configuration.hasMember(it.name()))
+                .toList())
         .addMembers(
-            replicas.stream().filter(it -> topology.findMember(it.name()) == null).toList());
+            file.getNodes(NodeRole.REPLICA).stream()
+                .filter(it -> configuration.hasMember(it.name()))
+                .filter(it -> topology.findMember(it.name()) == null)
+                .toList())
+        .updateMembers(
+            it ->
+                configuration.hasMember(it.name())
+                    ? it.withState(
+                        configuration.coreNames().contains(it.name())
+                            ? Member.State.ACTIVE
+                            : Member.State.LEARNER)
+                    : it);
   }
 
   private static Member applyAnnouncement(
@@ -56,7 +75,7 @@ public final class TopologyReconciler {
       return member;
     }
     Member moved = member.withLocation(announcement.location());
-    if (member.state() == Member.State.JOINING) {
+    if (member.state() == Member.State.JOINING && member.role() != NodeRole.REPLICA) {
       moved = moved.withState(Member.State.ACTIVE);
     }
     boolean hasNewParents =

@@ -25,7 +25,7 @@ final class HealthSampler {
   private final PeerTable peers;
   private final List<? extends Executor> eventLoops;
   private final LiveTopology topology;
-  private final List<NodeConfig> otherReplicas;
+  private final String ownName;
   private final AtomicInteger pendingTaskCount = new AtomicInteger();
   private final IndexTimer writeTimer;
   private final IndexTimer commitTimer;
@@ -35,15 +35,11 @@ final class HealthSampler {
   private List<NodeConfig> rootRelays = List.of();
 
   HealthSampler(NodeContext context, long nowNs) {
-    ClusterConfig cluster = context.getCluster();
     peers = context.getPeerTable();
     eventLoops = context.getPollingLoops();
     topology = context.getTopology();
 
-    otherReplicas =
-        cluster.getNodes(NodeRole.REPLICA).stream()
-            .filter(it -> !it.equals(context.getNode()))
-            .toList();
+    ownName = context.getNode().name();
     writeTimer = new IndexTimer(nowNs);
     commitTimer = new IndexTimer(nowNs);
   }
@@ -56,6 +52,12 @@ final class HealthSampler {
   List<Long> sampleDelaysNs(LogStatus log, long followerDelayNs, long nowNs, long elapsedNs) {
     List<NodeConfig> ingresses = topology.getCluster().getNodes(NodeRole.INGRESS);
     List<NodeConfig> rootRelays = listRootRelays();
+    LiveTopology.State state = topology.getState();
+    List<NodeConfig> otherReplicas =
+        state.coreNames().stream()
+            .filter(name -> !name.equals(ownName))
+            .map(state.cluster()::getNode)
+            .toList();
     long replicaDelayNs = selectLinkDelayNs(otherReplicas, (otherReplicas.size() - 1) / 2, nowNs);
     return Arrays.stream(HealthMeasure.values())
         .map(

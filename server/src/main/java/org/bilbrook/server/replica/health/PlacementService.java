@@ -13,12 +13,11 @@ import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
-import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.time.PeerTable;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.ScheduledAgent;
@@ -38,6 +37,7 @@ public final class PlacementService implements ScheduledAgent {
   private final MarketClock marketClock;
   private final LogReplica log;
   private final PeerTable peers;
+  private final LiveTopology topology;
   private final BooleanSupplier isLeader;
   private final Supplier<List<NodeReport>> ingressReports;
   private final BatchDistributor distributor;
@@ -68,9 +68,9 @@ public final class PlacementService implements ScheduledAgent {
     String ownName = context.getNode().name();
     // The spread target is the operator's statement of how noisy the hosts and the network are.
     long minToleranceNs = context.getSettings(ReleaseSettings.DEFAULTS).spreadTargetNs() * 5 / 2;
-    List<String> names =
-        context.getCluster().getNodes(NodeRole.REPLICA).stream().map(NodeConfig::name).toList();
-    replicas = new ReplicaComparison(peers, names, ownName, minToleranceNs);
+    topology = context.getTopology();
+    replicas =
+        new ReplicaComparison(peers, topology.getState().coreNames(), ownName, minToleranceNs);
     leader = new LeaderObserver(log, peers, replicas, ownName, sampleTimeNs);
     executor = new PlacementExecutor(context.getTopology());
   }
@@ -101,6 +101,7 @@ public final class PlacementService implements ScheduledAgent {
       return 0;
     }
     sampleTimeNs = nowNs;
+    replicas.setNames(topology.getState().coreNames());
     LogStatus status = log.getStatus();
     List<Long> delaysNs =
         sampler.sampleDelaysNs(status, replicas.findFollowerWriteDelayNs(), nowNs, elapsedNs);

@@ -32,6 +32,8 @@ final class ReplicaComparison {
   private final String ownName;
   private final Map<HealthMeasure, LagDetector> detectors = new EnumMap<>(HealthMeasure.class);
   private final Map<String, Replica> replicasByName = new LinkedHashMap<>();
+  private final Map<String, Replica> knownReplicasByName = new LinkedHashMap<>();
+  private List<String> comparedNames = List.of();
 
   /** {@code minToleranceNs} is a difference that counts in no measure. */
   ReplicaComparison(PeerTable peers, List<String> names, String ownName, long minToleranceNs) {
@@ -41,7 +43,25 @@ final class ReplicaComparison {
       long toleranceNs = Math.max(minToleranceNs, measure.getToleranceNs());
       detectors.put(measure, new LagDetector(toleranceNs, measure.getWindowNs(), false));
     }
-    names.forEach(name -> replicasByName.put(name, new Replica()));
+    setNames(names);
+  }
+
+  /** Compares the replicas {@code names}, and this one, from now on. */
+  void setNames(List<String> names) {
+    if (names.equals(comparedNames)) {
+      return;
+    }
+    comparedNames = names;
+    replicasByName.clear();
+    names.forEach(name -> replicasByName.put(name, getReplica(name)));
+    replicasByName.put(ownName, getReplica(ownName));
+    knownReplicasByName.forEach(
+        (name, replica) -> {
+          if (!replicasByName.containsKey(name)) {
+            replica.report = PeerTable.Report.NONE;
+            replica.updateDelays(0);
+          }
+        });
   }
 
   /** Counts the previous reports as having lasted for {@code elapsedNs}, and takes new ones. */
@@ -72,7 +92,9 @@ final class ReplicaComparison {
   /** A replica that finds itself slow would hand the leadership on at once. */
   boolean isFit(String name) {
     Replica replica = getReplica(name);
-    return !replica.report.isSlow() && replica.findSlowMeasures().isEmpty();
+    return replicasByName.containsKey(name)
+        && !replica.report.isSlow()
+        && replica.findSlowMeasures().isEmpty();
   }
 
   Set<String> findUnfitPeers() {
@@ -143,7 +165,7 @@ final class ReplicaComparison {
   }
 
   private Replica getReplica(String name) {
-    return Objects.requireNonNull(replicasByName.get(name), name);
+    return knownReplicasByName.computeIfAbsent(name, _ -> new Replica());
   }
 
   /** One replica's entries in all detectors. */

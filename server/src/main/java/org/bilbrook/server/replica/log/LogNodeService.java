@@ -2,6 +2,7 @@ package org.bilbrook.server.replica.log;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,7 +34,6 @@ public final class LogNodeService {
   static final String STATUS_COMMAND = "log.status";
   static final String TRANSFER_COMMAND = "log.transfer";
   static final String RECOVER_COMMAND = "log.recover";
-  static final String DECLARE_LOST_COMMAND = "log.declare-lost";
   static final String SCRUB_COMMAND = "log.scrub";
   static final String TARGET_ARGUMENT = "target";
   static final String EPOCH_ARGUMENT = "epoch";
@@ -50,13 +50,18 @@ public final class LogNodeService {
   public static LogReplica start(NodeContext context, Runnable wakeup) {
     Path directory = context.getNode().getLogDirectory();
     checkDurability(context.getCluster(), directory);
+    Path fenceDirectory = context.getCluster().getDirectory().resolve("fences");
     if (context.isCreatingCluster()) {
       LogDirectory.createLog(directory);
+      if (Files.isDirectory(fenceDirectory)) {
+        new FileDisk(fenceDirectory).deleteFile(context.getNode().name());
+      }
     }
     LogSettings settings = context.getSettings(LogSettings.DEFAULTS);
     var service =
         new LogService(
             directory,
+            fenceDirectory,
             createMembership(
                 context.getCluster(), context.getNode().name(), context.getTlsMaterial()),
             settings.resolveExportDirectory(context.getCluster().getDirectory()),
@@ -79,6 +84,10 @@ public final class LogNodeService {
     context.addReadinessCheck("the replica has caught up", () -> log.getStatus().restored());
     context.addReadinessCheck(
         "a leader is reachable", () -> log.getLeaderlessNs() < LEADER_TIMEOUT_NS);
+    context.addReadinessCheck(
+        "the last change of the voters is committed and fenced",
+        () -> log.describePendingChange().isEmpty());
+    context.getTopology().setConfigurationSource(log::getConfiguration);
     addMetrics(context, log);
     context
         .getMetrics()
@@ -102,9 +111,7 @@ public final class LogNodeService {
                             arguments.getOrDefault(LogOperations.KEPT_TERM_ARGUMENT, "")),
                         Long.parseLong(
                             arguments.getOrDefault(LogOperations.KEPT_POSITION_ARGUMENT, ""))))));
-    context.addAdminCommand(
-        DECLARE_LOST_COMMAND,
-        arguments -> awaitStart(service.declareLost(arguments.getOrDefault(TARGET_ARGUMENT, ""))));
+    ReplicaRequests.addCommands(context, service);
     context.addAdminCommand(
         SCRUB_COMMAND,
         _ -> {
@@ -138,15 +145,13 @@ public final class LogNodeService {
       ClusterConfig cluster, String localName, TlsMaterial material) {
     return new LogMembership(
         cluster.getName(),
-        localName,
-        cluster.getNodes(NodeRole.REPLICA).stream()
-            .map(node -> createMember(node, node.name().equals(localName)))
-            .toList(),
+        createMember(cluster.getNode(localName), true),
+        cluster.getNodes(NodeRole.REPLICA).stream().map(node -> createMember(node, false)).toList(),
         Security.forMutualServer(material),
         peerName -> Security.forClient(material, peerName));
   }
 
-  private static LogMembership.Member createMember(NodeConfig node, boolean isLocal) {
+  static LogMembership.Member createMember(NodeConfig node, boolean isLocal) {
     IntFunction<InetSocketAddress> address = isLocal ? node::getBindAddress : node::getAddress;
     return new LogMembership.Member(
         node.name(),

@@ -230,43 +230,6 @@ public final class LogOperations {
     }
   }
 
-  /**
-   * Lets the other replicas restart without the lost replica {@code name}, and returns the new
-   * leader's name.
-   */
-  public String declareLost(String name) throws IOException {
-    checkReplicaName(name);
-    Map<String, LogStatus> statusByName = collectStatus();
-    if (statusByName.containsKey(name)) {
-      throw new IOException(name + " is running, so it is not lost");
-    }
-    for (String otherName : statusByName.keySet()) {
-      client.callNode(
-          client.getCluster().getNode(otherName),
-          LogNodeService.DECLARE_LOST_COMMAND,
-          Map.of(LogNodeService.TARGET_ARGUMENT, name),
-          CALL_TIMEOUT);
-    }
-    try {
-      return client.findLeader(ELECTION_TIMEOUT).name();
-    } catch (IOException e) {
-      var message = new StringBuilder(name + " now counts as an empty disk, but no replica leads");
-      collectStatus()
-          .forEach(
-              (otherName, status) ->
-                  message.append(
-                      "\n%s: %s"
-                          .formatted(
-                              otherName, status.restored() ? "ready to vote" : status.detail())));
-      message.append(
-          "\nIf one is suspended, start "
-              + name
-              + " on an empty data directory, and then repeat this command for every other lost"
-              + " replica");
-      throw new IOException(message.toString(), e);
-    }
-  }
-
   /** Starts to verify and repair the segments of all replicas, and returns their names. */
   public List<String> startScrub() throws IOException {
     var startedNames = new ArrayList<String>();

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
@@ -32,13 +34,11 @@ class LostCommitRegistryTest {
 
   @BeforeEach
   void reportLoss(@TempDir Path directory) throws IOException {
-    List<NodeConfig> replicas;
+    ClusterConfig cluster;
     try (var ports = new PortAllocator()) {
-      replicas =
-          LocalTopology.createDefault()
-              .initializeCluster(directory, ports)
-              .getNodes(NodeRole.REPLICA);
+      cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
     }
+    List<NodeConfig> replicas = cluster.getNodes(NodeRole.REPLICA);
     for (NodeConfig replica : replicas) {
       simulation
           .createNetwork(replica.name())
@@ -50,7 +50,12 @@ class LostCommitRegistryTest {
     SimulatedNetwork network = simulation.createNetwork("relay-1");
     network.addAgent(
         new RegistrySubscriber(
-            network, replicas, _ -> Security.PLAIN, holder, new WitnessStore(), () -> 1));
+            network,
+            new LiveTopology(cluster),
+            _ -> Security.PLAIN,
+            holder,
+            new WitnessStore(),
+            () -> 1));
     simulation.runFor(200_000_000);
     sendUpdate(1, 1);
     sendHeartbeat(0, 1, true);

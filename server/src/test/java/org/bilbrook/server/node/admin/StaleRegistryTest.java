@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
@@ -20,19 +22,22 @@ import org.junit.jupiter.api.io.TempDir;
 class StaleRegistryTest {
   @Test
   void isStaleUntilMajorityOfReplicasIsReachable(@TempDir Path directory) throws IOException {
-    List<NodeConfig> replicas;
+    ClusterConfig cluster;
     try (var ports = new PortAllocator()) {
-      replicas =
-          LocalTopology.createDefault()
-              .initializeCluster(directory, ports)
-              .getNodes(NodeRole.REPLICA);
+      cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
     }
+    List<NodeConfig> replicas = cluster.getNodes(NodeRole.REPLICA);
     var simulation = new Simulation(1);
     var holder = new RegistryHolder();
     SimulatedNetwork network = simulation.createNetwork("relay-1");
     network.addAgent(
         new RegistrySubscriber(
-            network, replicas, _ -> Security.PLAIN, holder, new WitnessStore(), () -> 1));
+            network,
+            new LiveTopology(cluster),
+            _ -> Security.PLAIN,
+            holder,
+            new WitnessStore(),
+            () -> 1));
     simulation.runFor(200_000_000);
 
     for (NodeConfig replica : replicas.subList(0, 2)) {

@@ -142,7 +142,7 @@ public class ClusterConfigTest {
           role = "ingress"   | role = "replica"   | :28: nodes.threads: applies only to an ingress
           ["root"]           | ["r1"]             | :47: nodes.parents: no relay is named r1
           ["root"]           | ["edge"]           | :47: nodes.parents: the relay tree has a cycle
-          role = "replica"   | role = "relay"     | nodes: expected 3 or 5 nodes with role replica
+          role = "replica"   | role = "relay"     | nodes: expected 3 to 9 nodes with role replica
           """)
   void namesLineAndKeyOfError(String original, String replacement, String expectedMessage) {
     String message =

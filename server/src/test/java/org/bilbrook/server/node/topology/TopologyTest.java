@@ -107,7 +107,7 @@ class TopologyTest {
     assertRefusal(
         "cannot be a parent", () -> CHANGES.addMember(TOPOLOGY, createRelay("c", "edge")));
     assertRefusal("1 data stripes instead of 2", () -> CHANGES.removeMember(striped, "root3"));
-    assertRefusal("set of replicas", () -> CHANGES.removeMember(TOPOLOGY, "r1"));
+    assertRefusal("started first", () -> CHANGES.exchangeMember(TOPOLOGY, "r1", createRelay("c")));
   }
 
   @Test

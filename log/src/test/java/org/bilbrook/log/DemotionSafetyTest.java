@@ -3,25 +3,24 @@ package org.bilbrook.log;
 import static org.bilbrook.log.SimulatedLogCluster.SEGMENT_LENGTH;
 import static org.bilbrook.log.SimulatedLogCluster.toNanos;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.bilbrook.log.SuspensionTest.DiskState;
+import org.bilbrook.log.DemotionTest.DiskState;
 import org.bilbrook.log.storage.LogLoader;
 import org.bilbrook.log.storage.LogTail;
-import org.bilbrook.log.storage.Suspensions;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Loses a minority of the disks while suspensions change. All durations are virtual. */
-class SuspensionSafetyTest {
+/** Loses a minority of the disks while demotions change. All durations are virtual. */
+class DemotionSafetyTest {
   private static final int SLOW_WRITE_MS = 80;
   private static final int POWER_LOSS_INTERVAL_MS = 10;
 
@@ -32,39 +31,41 @@ class SuspensionSafetyTest {
 
   @ParameterizedTest
   @CsvSource({"3, EMPTY", "3, OLD", "5, EMPTY", "5, OLD"})
-  void keepsCommitsAtEveryStepOfSuspension(int replicaCount, DiskState diskState) {
-    var coveredSuspensions = new HashSet<Integer>();
+  void keepsCommitsAtEveryStepOfDemotion(int replicaCount, DiskState diskState) {
+    var coveredConfigurations = new HashSet<Configuration>();
     for (int delayMs = 2500; delayMs <= 2750; delayMs += POWER_LOSS_INTERVAL_MS) {
       startReplicas(replicaCount);
       copyDisks();
       delayReplicationToIntactDisks();
       followers.getLast().setPaused(true);
       cluster.runForMs(delayMs);
-      coveredSuspensions.add(readSuspensions(leader));
+      coveredConfigurations.add(readConfiguration(leader));
 
       verifyRecoveryFromPowerLoss(diskState);
     }
-    assertEquals(3, coveredSuspensions.size(), "the states before, between and after two records");
+    assertEquals(
+        3, coveredConfigurations.size(), "the states before, between and after two records");
   }
 
   @ParameterizedTest
   @CsvSource({"3, EMPTY", "3, OLD", "5, EMPTY", "5, OLD"})
-  void keepsCommitsAtEveryStepOfResumption(int replicaCount, DiskState diskState) {
-    var coveredSuspensions = new HashSet<Integer>();
+  void keepsCommitsAtEveryStepOfPromotion(int replicaCount, DiskState diskState) {
+    var coveredConfigurations = new HashSet<Configuration>();
     for (int delayMs = 0; delayMs <= 200; delayMs += POWER_LOSS_INTERVAL_MS) {
       startReplicas(replicaCount);
-      SimulatedReplica resumed = followers.getLast();
-      resumed.setPaused(true);
-      awaitSuspended(resumed);
+      SimulatedReplica promoted = followers.getLast();
+      promoted.setPaused(true);
+      awaitDemoted(promoted);
       copyDisks();
       delayReplicationToIntactDisks();
-      resumed.setPaused(false);
+      promoted.setPaused(false);
       cluster.runForMs(delayMs);
-      coveredSuspensions.add(readSuspensions(leader));
+      coveredConfigurations.add(readConfiguration(leader));
 
       verifyRecoveryFromPowerLoss(diskState);
     }
-    assertEquals(3, coveredSuspensions.size(), "the states before, between and after two records");
+    assertEquals(
+        3, coveredConfigurations.size(), "the states before, between and after two records");
   }
 
   @ParameterizedTest
@@ -72,99 +73,76 @@ class SuspensionSafetyTest {
   void fiveReplicasWaitForReplicaThatOnlyStaleLogsSuspend(DiskState diskState) {
     startReplicas(5);
     SimulatedReplica stale = followers.get(1);
-    SimulatedReplica suspended = followers.get(2);
-    SimulatedReplica resumed = followers.get(3);
-    resumed.crash();
-    awaitSuspended(resumed);
+    SimulatedReplica demoted = followers.get(2);
+    SimulatedReplica promoted = followers.get(3);
+    promoted.crash();
+    awaitDemoted(promoted);
     copyDisks();
     stale.crash();
-    cluster.startReplica(resumed);
-    awaitSuspended(stale);
-    suspended.crash();
-    awaitSuspended(stale, suspended);
+    cluster.startReplica(promoted);
+    awaitDemoted(stale);
+    demoted.crash();
+    awaitDemoted(stale, demoted);
 
-    verifyWaitForResumedReplica(suspended, resumed, diskState);
+    verifyWaitForPromotedReplica(demoted, promoted, diskState);
   }
 
   @Test
-  void threeReplicasWaitForReplicaThatOnlyRolledBackLogSuspends() {
+  void threeReplicasWaitForReplicaThatOnlyRolledBackLogDemotes() {
     startReplicas(3);
-    SimulatedReplica suspended = followers.get(0);
-    SimulatedReplica resumed = followers.get(1);
-    resumed.crash();
-    awaitSuspended(resumed);
+    SimulatedReplica demoted = followers.get(0);
+    SimulatedReplica promoted = followers.get(1);
+    promoted.crash();
+    awaitDemoted(promoted);
     copyDisks();
-    cluster.startReplica(resumed);
-    awaitSuspended();
-    suspended.crash();
-    awaitSuspended(suspended);
+    cluster.startReplica(promoted);
+    awaitDemoted();
+    demoted.crash();
+    awaitDemoted(demoted);
 
-    verifyWaitForResumedReplica(suspended, resumed, DiskState.OLD);
+    verifyWaitForPromotedReplica(demoted, promoted, DiskState.OLD);
   }
 
+  /** Two of three disks are rolled back, and the third log has the last commits. */
   @Test
-  void refusesRecoveryIfOnlySuspendedReplicaHoldsCommits() {
+  void copiesCommitsThatOnlyDemotedReplicaHolds() {
     startReplicas(3);
-    SimulatedReplica suspended = followers.getLast();
+    SimulatedReplica demoted = followers.getLast();
     copyDisks();
-    suspended.crash();
-    awaitSuspended(suspended);
-    replicateOwnSuspension(suspended, followers.getFirst());
+    demoted.crash();
+    awaitDemoted(demoted);
+    cluster.awaitCommits(30);
+    cluster.setProposalIntervalMs(0);
+    replicateOwnDemotion(demoted, followers.getFirst());
+    cluster.runForMs(20);
     cutPowerAndDamageMinority(DiskState.OLD);
     followers.getFirst().setDisk(oldDisks.get(followers.getFirst()));
 
     cluster.replicas.forEach(cluster::startReplica);
 
-    cluster.assertNoLeader();
-    assertTrue(cluster.getStatus(leader).detail().contains("only a suspended replica holds"));
+    cluster.setProposalIntervalMs(4);
+    cluster.awaitConvergence();
   }
 
-  /** Fails if a declaration lets the others end a suspension that the declared log still shows. */
-  @ParameterizedTest
-  @EnumSource(names = {"EMPTY", "OLD"})
-  void keepsCommitsWhenLostReplicaReturns(DiskState diskState) {
-    startReplicas(3);
-    SimulatedReplica damaged = followers.getFirst();
-    SimulatedReplica resumed = followers.getLast();
-    resumed.crash();
-    awaitSuspended(resumed);
-    leader.crash();
-    copyDisks();
-    cluster.startReplica(resumed);
-    cluster.assertNoLeader();
-    followers.forEach(replica -> replica.getLog().getConsensus().declareLost(leader.getName()));
-    cluster.runForMs(2000);
-    followers.forEach(SimulatedReplica::crash);
-    damaged.setDisk(diskState == DiskState.OLD ? oldDisks.get(damaged) : damaged.createEmptyDisk());
-
-    cluster.startReplica(leader);
-    cluster.startReplica(damaged);
-
-    cluster.runForMs(2000);
-    cluster.startReplica(resumed);
-    cluster.verifyCompleteHistory();
-  }
-
-  /** Only the log of {@code suspended}, which suspends its own replica, shows the resumption. */
-  private void verifyWaitForResumedReplica(
-      SimulatedReplica suspended, SimulatedReplica resumed, DiskState diskState) {
-    replicateOwnSuspension(suspended, resumed);
+  /** Only the log of {@code demoted}, which demotes its own replica, shows the promotion. */
+  private void verifyWaitForPromotedReplica(
+      SimulatedReplica demoted, SimulatedReplica promoted, DiskState diskState) {
+    cluster.awaitCommits(30);
+    replicateOwnDemotion(demoted, promoted);
     cutPowerAndDamageMinority(diskState);
 
-    cluster.replicas.stream().filter(r -> !r.equals(resumed)).forEach(cluster::startReplica);
+    cluster.replicas.stream().filter(r -> !r.equals(promoted)).forEach(cluster::startReplica);
 
     cluster.assertNoLeader();
     assertEquals(LogStatus.Role.RECOVERING, cluster.getStatus(leader).role());
-    cluster.startReplica(resumed);
+    cluster.startReplica(promoted);
     cluster.verifyCompleteHistory();
   }
 
-  private void replicateOwnSuspension(SimulatedReplica suspended, SimulatedReplica slowFollower) {
-    cluster.awaitCommits(30);
+  private void replicateOwnDemotion(SimulatedReplica demoted, SimulatedReplica slowFollower) {
     slowFollower.setWriteLatencyNs(toNanos(SLOW_WRITE_MS));
-    cluster.startReplica(suspended);
-    cluster.runUntil(
-        () -> (Suspensions.getExcludedSet(readSuspensions(suspended)) & getBit(suspended)) != 0);
+    cluster.startReplica(demoted);
+    cluster.runUntil(() -> !readConfiguration(demoted).isCandidate(demoted.getName()));
   }
 
   private void verifyRecoveryFromPowerLoss(DiskState diskState) {
@@ -211,22 +189,20 @@ class SuspensionSafetyTest {
   }
 
   /** Runs without load, so that a returning replica needs no snapshot. */
-  private void awaitSuspended(SimulatedReplica... replicas) {
+  private void awaitDemoted(SimulatedReplica... replicas) {
     cluster.setProposalIntervalMs(0);
     cluster.runForMs(3000);
     cluster.setProposalIntervalMs(4);
-    int expectedSet = Stream.of(replicas).mapToInt(this::getBit).sum();
-    assertEquals(Suspensions.completeChange(expectedSet), readSuspensions(leader));
+    assertFalse(readConfiguration(leader).isJoint());
+    assertEquals(
+        Stream.of(replicas).map(SimulatedReplica::getName).sorted().toList(),
+        readConfiguration(leader).listDemotedNames());
   }
 
-  private int getBit(SimulatedReplica replica) {
-    return 1 << cluster.replicas.indexOf(replica);
-  }
-
-  /** Returns the suspensions of the last record on the disk of {@code replica}. */
-  static int readSuspensions(SimulatedReplica replica) {
+  /** Returns the last configuration on the disk of {@code replica}. */
+  static Configuration readConfiguration(SimulatedReplica replica) {
     var tail = new LogTail(SEGMENT_LENGTH, () -> 0);
     LogLoader.loadLog(replica.getDisk(), tail);
-    return tail.getSuspensions();
+    return tail.getLastConfiguration().configuration();
   }
 }

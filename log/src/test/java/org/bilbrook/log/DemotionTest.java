@@ -1,6 +1,5 @@
 package org.bilbrook.log;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -11,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts while a replica is down. All durations are virtual. */
-class SuspensionTest {
+class DemotionTest {
   private SimulatedLogCluster cluster;
   private SimulatedReplica leader;
   private List<SimulatedReplica> followers;
@@ -75,14 +74,14 @@ class SuspensionTest {
   }
 
   @Test
-  void suspendedReplicaCountsOnlyAfterItsResumption() {
+  void demotedReplicaCountsOnlyAfterItsPromotion() {
     startReplicas(3);
     followers.get(0).setPaused(true);
     cluster.runForMs(3000);
     leader.crash();
     followers.get(0).setPaused(false);
     cluster.assertNoLeader();
-    assertTrue(cluster.getStatus(followers.get(1)).detail().endsWith("which is suspended"));
+    assertTrue(cluster.getStatus(followers.get(1)).detail().endsWith("which is demoted"));
 
     cluster.startReplica(leader);
     cluster.verifyCompleteHistory();
@@ -91,7 +90,7 @@ class SuspensionTest {
   }
 
   @Test
-  void forcedRecoveryEndsSuspension() {
+  void forcedRecoveryEndsDemotion() {
     startReplicas(3);
     stopForThreeSeconds(followers.get(0));
     leader.crash();
@@ -105,31 +104,54 @@ class SuspensionTest {
   }
 
   @Test
-  void replicasRestartWithoutHostThatIsDeclaredLost() {
+  void replicasRestartOnceLostHostStartsWithEmptyDisk() {
     startReplicas(3);
-    assertThrows(IllegalArgumentException.class, this::declareLeaderLost);
-    leader.crash();
+    cluster.wipeDisk(leader);
     followers.forEach(cluster::restartReplica);
     cluster.assertNoLeader();
 
-    declareLeaderLost();
-
-    cluster.awaitCommits(30);
     cluster.startReplica(leader);
+
     cluster.verifyCompleteHistory();
   }
 
   @Test
   void lostHostAndWipedDiskNeedForcedRecovery() {
     startReplicas(3);
-    leader.crash();
+    cluster.wipeDisk(leader);
     cluster.wipeDisk(followers.get(0));
-    followers.forEach(cluster::restartReplica);
 
-    declareLeaderLost();
+    cluster.replicas.forEach(cluster::restartReplica);
 
     cluster.assertNoLeader();
     assertTrue(cluster.getStatus(followers.get(1)).detail().contains("only 1 disks are intact"));
+  }
+
+  /** The replicas stop one after another, so the first ones are demoted. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 1", "3, 2", "5, 0", "5, 1", "5, 2", "5, 3", "5, 4"})
+  void restartsAfterPlannedStopWithAnyOneEmptyDisk(int replicaCount, int lostIndex) {
+    startReplicas(replicaCount);
+    followers.forEach(this::stopForThreeSeconds);
+    leader.crash();
+    cluster.wipeDisk(cluster.replicas.get(lostIndex));
+
+    cluster.replicas.forEach(cluster::startReplica);
+
+    assertTrue(cluster.awaitCommits(30) < 2000);
+    cluster.verifyCompleteHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void lastMajorityRestartsAfterPlannedStop(int replicaCount) {
+    startReplicas(replicaCount);
+    followers.forEach(this::stopForThreeSeconds);
+
+    cluster.restartReplica(leader);
+    followers.stream().skip(replicaCount / 2).forEach(cluster::startReplica);
+
+    assertTrue(cluster.awaitCommits(30) < 1000);
   }
 
   private void startReplicas(int replicaCount) {
@@ -141,9 +163,5 @@ class SuspensionTest {
   private void stopForThreeSeconds(SimulatedReplica replica) {
     replica.crash();
     cluster.runForMs(3000);
-  }
-
-  private void declareLeaderLost() {
-    followers.forEach(replica -> replica.getLog().getConsensus().declareLost(leader.getName()));
   }
 }
