@@ -8,6 +8,10 @@ tests:
       - {series: 'bilbrook_log_leader', values: '1x20 0x40'}
       # BilbrookTradingHalted
       - {series: 'bilbrook_sequencer_halted', values: '0x20 1x40'}
+      # BilbrookPublisherMissing
+      - {series: 'bilbrook_sequencer_missing_publishers', values: '0x20 1x40'}
+      # BilbrookPublisherLagging
+      - {series: 'bilbrook_relay_lagging_publishers', values: '0x20 1x40'}
       # BilbrookNodeDown
       - {series: 'up{job="bilbrook"}', values: '1x20 0x40'}
       # BilbrookNodeNotReady

@@ -13,7 +13,7 @@ final class CatchUpPacer {
   private static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The time constant with which the interval shrinks while no stripe waits. */
-private static final long DECAY_TIME_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long DECAY_TIME_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final RelayState state;
   private long observedBacklogCount;
