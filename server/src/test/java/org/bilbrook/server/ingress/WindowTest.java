@@ -128,6 +128,9 @@ class WindowTest {
   void earlyStampDoesNotMoveOrderBeforeItInSameFrame() {
     SimulatedGateway gateway = fixture.logOn(0);
     fixture.runMilliseconds(200);
+    // Just after a frame, its watermark could close the window of the early stamp.
+    fixture.runUntil(
+        () -> gateway.client.getNextDeadlineNs() - gateway.network.getClock().nanoTime() < 200_000);
 
     long stampNs = fixture.marketClock.getTimeNs();
     gateway.submitOrder(0);
