@@ -385,10 +385,13 @@ final class IngressConnector {
       receipt = latestReceipt;
     }
 
+    /** Ignores the reply to a request of an ended session; the next session repeats the request. */
     @Override
     public void onStoredOutcomes(
-        Connection connection, long firstSequence, DirectBuffer buffer, int offset, int limit) {
-      listener.onStoredOutcomes(connection, firstSequence, buffer, offset, limit);
+        IngressLink link, long firstSequence, DirectBuffer buffer, int offset, int limit) {
+      if (hasSession && link.equals(active)) {
+        listener.onStoredOutcomes(link.getConnection(), firstSequence, buffer, offset, limit);
+      }
     }
 
     /** A rejection of a standby is final only without a session, whose ingress would follow. */

@@ -73,7 +73,7 @@ final class IngressLink implements ConnectionHandler {
     void onReceipt(String receipt);
 
     void onStoredOutcomes(
-        Connection connection, long firstSequence, DirectBuffer buffer, int offset, int limit);
+        IngressLink link, long firstSequence, DirectBuffer buffer, int offset, int limit);
 
     void onDisconnect(IngressLink link, DisconnectCode code, String reason);
 
@@ -266,7 +266,7 @@ final class IngressLink implements ConnectionHandler {
             new StoredOutcomesDecoder().wrap(buffer, blockOffset, blockLength, SCHEMA_VERSION);
         int bodyOffset = GatewayMessages.getBodyOffset(buffer, offset);
         listener.onStoredOutcomes(
-            connection, message.firstGatewaySequence(), buffer, bodyOffset, offset + length);
+            this, message.firstGatewaySequence(), buffer, bodyOffset, offset + length);
       }
       case LogonAcceptedDecoder.TEMPLATE_ID -> {
         int blockLength = LogonAcceptedDecoder.BLOCK_LENGTH;

@@ -35,6 +35,9 @@ final class GatewaySession {
   boolean isEstablished;
   boolean isMoveRequested;
 
+  /** Whether the session has ended. Its connection may since be a standby or have a new session. */
+  boolean isRemoved;
+
   /** Null while the session is pending, and if the worker receives no datagrams. */
   @Nullable SessionDatagrams datagrams;
 

@@ -89,7 +89,10 @@ final class OutcomeQueries {
   /** Forwards a reply, whose blocks end at {@code limit}. */
   void onReply(OutcomeReplyDecoder reply, int limit, long nowNs) {
     Request request = requestsByGateway.get(reply.gatewayId());
-    if (request == null || !request.isPending || reply.queryId() < request.firstQueryId) {
+    if (request == null
+        || request.session.isRemoved
+        || !request.isPending
+        || reply.queryId() < request.firstQueryId) {
       return;
     }
     if (reply.isAvailable() == Flag.NO) {
@@ -105,11 +108,11 @@ final class OutcomeQueries {
         limit - reply.limit());
   }
 
-  /** Sends each failed or overdue query to the next replica, and forgets closed sessions. */
+  /** Sends each failed or overdue query to the next replica, and forgets removed sessions. */
   void retryQueries(long nowNs) {
     for (var requests = requestsByGateway.values().iterator(); requests.hasNext(); ) {
       Request request = requests.next();
-      if (request.session.connection.isClosed()) {
+      if (request.session.isRemoved) {
         requests.remove();
       } else if (request.isPending && nowNs - request.retryTimeNs >= 0) {
         request.failureCount++;

@@ -83,6 +83,9 @@ final class ReplyWriter {
 
   /** Writes a status and the unsent outcomes. A gateway whose queue is full is disconnected. */
   void sendReply(GatewaySession session, long nowNs) {
+    if (session.isRemoved) {
+      return;
+    }
     Connection connection = session.connection;
     boolean isSeparate = session.unsentOutcomesLength > MAX_UNBIASED_LENGTH;
     // The status goes first, so that the gateway has the timestamp before it runs its listener.

@@ -396,6 +396,7 @@ final class SessionTable {
     if (sessionsById.remove(session.sessionId) == null) {
       return false;
     }
+    session.isRemoved = true;
     sessions.remove(session);
     closer.removeWindow(session.window);
     endHandover(session, session.lastFrameTimeNs);

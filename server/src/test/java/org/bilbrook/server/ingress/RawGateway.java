@@ -31,6 +31,7 @@ final class RawGateway implements ConnectionHandler {
   int outcomesMessageCount;
   int messageCount;
   int moveCount;
+  int storedOutcomesCount;
   long clockErrorNs;
   long reportedBoundNs = 50_000;
   DisconnectCode disconnectCode;
@@ -74,6 +75,10 @@ final class RawGateway implements ConnectionHandler {
             .putShort(VERSION),
         "firm" + gatewayId,
         OrderEntryFixture.TOKEN);
+  }
+
+  static ByteBuffer createOutcomeRequest(long firstSequence, long endSequence) {
+    return startMessage(16, 4).putLong(firstSequence).putLong(endSequence).flip();
   }
 
   private static ByteBuffer appendTexts(ByteBuffer message, String... texts) {
@@ -153,6 +158,7 @@ final class RawGateway implements ConnectionHandler {
       }
       case 14, 16, 18, 19, 20 -> {}
       case 15 -> moveCount++;
+      case 17 -> storedOutcomesCount++;
       default -> {
         disconnectCode = DisconnectCode.fromCode(buffer.getByte(offset + 8));
         disconnectReason = buffer.getStringWithoutLengthUtf8(offset + 11, length - 11);

@@ -4,8 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -109,14 +107,26 @@ class StoredOutcomeTest {
   void namesTheDefectOfRepeatedRequest(long firstSequence, long endSequence, String expectedText) {
     RawGateway gateway = new RawGateway(fixture).logOn(0);
     for (int count = 0; count < 2; count++) {
-      ByteBuffer request = ByteBuffer.allocate(24).order(ByteOrder.LITTLE_ENDIAN);
-      request.putShort((short) 16).putShort((short) 4).putShort((short) 2).putShort((short) 3);
-      gateway.sendMessage(request.putLong(firstSequence).putLong(endSequence).flip());
+      gateway.sendMessage(RawGateway.createOutcomeRequest(firstSequence, endSequence));
     }
     fixture.runUntil(gateway.connection::isClosed);
 
     assertEquals(DisconnectCode.PROTOCOL_ERROR, gateway.disconnectCode);
     assertTrue(gateway.disconnectReason.contains(expectedText), gateway.disconnectReason);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void answersRequestOnlyWhileSessionIsOpen(boolean endsSession, int expectedCount) {
+    RawGateway gateway = new RawGateway(fixture).logOn(0);
+    gateway.sendMessage(RawGateway.createOutcomeRequest(1, 5));
+    if (endsSession) {
+      gateway.sendMessage(RawGateway.createStandby(0));
+    }
+    fixture.runMilliseconds(50);
+
+    assertFalse(gateway.connection.isClosed());
+    assertEquals(expectedCount, gateway.storedOutcomesCount);
   }
 
   private static NavigableMap<Long, Object> collectOutcomes(SimulatedGateway gateway) {
