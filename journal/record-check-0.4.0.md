@@ -60,8 +60,10 @@ Another model, which wrote no product code either, repeated the check for the la
 | Market events | Halts, suspensions and revocations across changes of leader | Each announced once. No order lies in a halt, or over 1 ms before an earlier time event |
 | Joint consensus (b883f0dd) | An old or empty disk after a learner's record, the joint record, the final record and the fence: on the leader or a follower, with a restart of every replica, or with the leader cut off. Also two rolled-back voters after growth to five | 401,049 submissions and 23 such disks: no violation. Random faults with three and five replicas broke no safety rule |
 
-Eleven runs recorded 2,806,985 submissions. **No order was lost, moved, duplicated or inverted beyond its bounds.** The checkers reported 67 of 67 and 11 of 11 planted violations.
-No bug was planted in the consensus itself, so the record's sensitivity to a broken recovery gate is unmeasured. Four of those runs failed:
+Thirteen runs recorded 3,420,899 submissions. The last two were on 8e2aa4af, with three and five replicas, and passed. **No order was lost, moved, duplicated or inverted beyond its bounds.** The checkers reported 67 of 67 and 11 of 11 planted violations.
+A build whose recovery gate was always open failed two further runs, but only in the audit of the stored logs. It lost no acknowledged order, so runs of this length are weak evidence for the gate.
+
+Four of the thirteen runs failed:
 
 | Failure | Cause |
 |---|---|
