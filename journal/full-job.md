@@ -5,3 +5,21 @@
 One machine shows that edges forward stripes correctly, but only for a few edges at a low rate: 77 edges at 73 MB/s need about 600 cores.
 So: **do 77 forwarding edges deliver 2 million orders a second to 1,000 participants, with no needless action, and where is the bottleneck if not?**
 The prototype's last host had a p99 of 123 ms with 13 participants on each edge, so the first cluster has that density: 91 hosts, of which 14 carry the order path.
+
+## First runs
+
+Commit 98067c8d on 91 virtual hosts of 8 cores, with `spread_target=20ms` and a retention of 2 GiB. Each run had 20 measured seconds and no fault, so they are **reduced**.
+Traffic went through tunnels that use the hosts' cores. Participants shared their edge's host, and still shared their digests and decryption.
+
+| Replicas | Acknowledged | Latency p50 | Automatic actions | Slowest stage |
+|---|---|---|---|---|
+| On the first hosts | 68% | 1.5 s | 1 leader change | The commit, at 89 to 279 ms, and the window behind it |
+| On three hosts with about 230 MB/s between them | 95% | 15 s | 5 drains, 417 disconnects | One edge with 51% of steal time; the commit, at 178 ms |
+
+Nothing was lost, moved or duplicated. True time was known only to 26 and 38 ms, so the promises about time were not judged.
+
+- **The tree holds.** In the first run every edge's median lag was within about 20 ms of the others'. The leader's host sent 129 to 143 bytes an order.
+- **The leader's link is the limit.** Its followers received 58 to 74 MB/s, although an idle flow carried three times that. In a third, interrupted run, the leader's `time` thread took 37% of a core:
+  85 links at 200 probes a second each way are 34,000 small messages a second. A replica now probes each of many relays only every 20 ms.
+- **A drain made a slow host fatal.** Its 13 participants moved to other edges, so it received several copies of the feed and fell 15 s behind. Participants on an edge's own host now stay.
+- That third run set `cubic` instead of `bbr`, and its backlog grew as well. Single flows differed little between the two.
