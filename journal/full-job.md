@@ -23,3 +23,7 @@ Nothing was lost, moved or duplicated. True time was known only to 26 and 38 ms,
   85 links at 200 probes a second each way are 34,000 small messages a second. A replica now probes each of many relays only every 20 ms.
 - **A drain made a slow host fatal.** Its 13 participants moved to other edges, so it received several copies of the feed and fell 15 s behind. Participants on an edge's own host now stay.
 - That third run set `cubic` instead of `bbr`, and its backlog grew as well. Single flows differed little between the two.
+
+## Second question
+
+**Do fewer probes, participants that stay and session tags let the same 91 hosts' roles hold the rate?** Only separate hosts have the tunnels' cost for each message.

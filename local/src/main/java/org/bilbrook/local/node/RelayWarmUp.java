@@ -139,7 +139,9 @@ final class RelayWarmUp {
       agents.add(
           new ParticipantClient(
               credentials,
-              ParticipantSettings.createDefault(),
+              // The batches have no records, which only a client with events receives from the
+              // start.
+              ParticipantSettings.createDefault().withEvents(),
               network,
               decryptor,
               _ -> deliveryCount++));
