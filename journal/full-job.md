@@ -27,3 +27,20 @@ Nothing was lost, moved or duplicated. True time was known only to 26 and 38 ms,
 ## Second question
 
 **Do fewer probes, participants that stay and session tags let the same 91 hosts' roles hold the rate?** Only separate hosts have the tunnels' cost for each message.
+
+One reduced run of commit a05f6dc1, as above, on 91 new hosts in no chosen order. Each participant did its own work. The three changes were not measured apart, and the hosts differ from the first runs'.
+
+| | |
+|---|---|
+| Acknowledged | 98.9%; p50 102 ms, p99 230 ms. Most refusals were `WINDOW_CLOSED` |
+| Window; commit, p50 / p99 | 47 / 139 ms; 10 / 60 ms |
+| Median lag of an edge's participants | 125 ms on the median host, and under 270 ms on 64 of 77. Six hosts lagged by 9 to 16 s |
+| Latency at the last participant, p50 | 19.5 s |
+| Automatic actions | No drain or leader change; 21 tree changes and 272 disconnects |
+| Bytes for each order: feed, log, sent by the leader | 36.4, 38.2, 133 |
+
+Nothing was lost, moved or duplicated, and the promises about time were not judged.
+
+- **The order path nearly holds the rate, and the slowest edges do not.** Twelve of the 13 hosts with a median lag above 0.5 s had 28 to 60% of steal time; the other had 6%, and is unexplained.
+- Next: steal time may come from the edges' polling threads as well as their traffic, so compare blocking ones. Whether tags were in use was not checked. The prototype has not run on the same hosts,
+  because it was started with an older JDK.

@@ -27,3 +27,4 @@ whether that was late depended on its phase. That check now exempts a delivery t
 ## Result
 
 Estimated from the layout, at the peak load: 36.5 bytes an order in the feed instead of 44, and 39.3 in the log instead of 60.
+Measured in `peak.toml`, one run each: from 44.0 to 36.3 bytes in the feed, and from 55.2 to 38.8 in the log. In `peak-baskets.toml`: from 60.0 to 52.0, and from 68.5 to 53.3.
