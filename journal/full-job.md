@@ -44,3 +44,8 @@ Nothing was lost, moved or duplicated, and the promises about time were not judg
 - **The order path nearly holds the rate, and the slowest edges do not.** Twelve of the 13 hosts with a median lag above 0.5 s had 28 to 60% of steal time; the other had 6%, and is unexplained.
 - Next: steal time may come from the edges' polling threads as well as their traffic, so compare blocking ones. Whether tags were in use was not checked. The prototype has not run on the same hosts,
   because it was started with an older JDK.
+
+## Third question
+
+**Where does the time go at full size, and does polling cause the slow edges' steal time?** An edge's host polls on up to seven of its eight cores. Only separate hosts have the tunnels and the hypervisor's limits,
+and only all 77 edges have the tree's depth. Half of the edges block instead of polling in one run, and the halves swap in the next. The prototype runs on the same hosts, as the limit.

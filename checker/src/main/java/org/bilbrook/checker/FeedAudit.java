@@ -248,7 +248,7 @@ final class FeedAudit {
           newestOrderNs,
           deliveries.getReleaseTimes().getTrueReleaseTimeNs(batch.batchNumber()),
           deliveries.getFirstDeliveryNs(batch.batchNumber()),
-          batch.completion().lastDeliveryNs());
+          batch.completion());
     }
   }
 

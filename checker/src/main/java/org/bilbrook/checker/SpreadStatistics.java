@@ -11,8 +11,9 @@ final class SpreadStatistics {
   private static final int CORE_PERCENTILE = 90;
 
   /** When a batch reached the participant at the 90th percentile and the last one, or NEVER. */
-  record Completion(long coreDeliveryNs, long lastDeliveryNs) {
-    static final Completion NONE = new Completion(RunDescription.NEVER, RunDescription.NEVER);
+  record Completion(long medianDeliveryNs, long coreDeliveryNs, long lastDeliveryNs) {
+    static final Completion NONE =
+        new Completion(RunDescription.NEVER, RunDescription.NEVER, RunDescription.NEVER);
   }
 
   final DurationSeries spread;
@@ -75,6 +76,7 @@ final class SpreadStatistics {
       return Completion.NONE;
     }
     long firstNs = sortedTimesNs[0];
+    long lowerMedianNs = sortedTimesNs[(count - 1) / 2];
     long coreNs = sortedTimesNs[Math.ceilDiv(CORE_PERCENTILE * count, 100) - 1];
     long lastNs = sortedTimesNs[count - 1];
     spread.recordDuration(firstNs, lastNs);
@@ -88,11 +90,10 @@ final class SpreadStatistics {
     if (lastNs != RunDescription.NEVER
         && periods.isMeasured(firstNs)
         && !periods.isInFaultWindow(firstNs)) {
-      long lowerMedianNs = sortedTimesNs[(count - 1) / 2];
       leads.recordBatch(
           deliveryTimesNs, lowerMedianNs + (sortedTimesNs[count / 2] - lowerMedianNs) / 2);
     }
-    return new Completion(coreNs, lastNs);
+    return new Completion(lowerMedianNs, coreNs, lastNs);
   }
 
   long getLateCount(int secondIndex) {

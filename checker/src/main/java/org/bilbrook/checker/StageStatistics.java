@@ -11,6 +11,8 @@ final class StageStatistics {
   private final Histogram batchSpan = DurationSeries.createHistogram(3);
   private final Histogram newestOrderToRelease = DurationSeries.createHistogram(3);
   private final Histogram releaseToFirstDelivery = DurationSeries.createHistogram(3);
+  private final Histogram releaseToMedianDelivery = DurationSeries.createHistogram(3);
+  private final Histogram releaseToCoreDelivery = DurationSeries.createHistogram(3);
   private final Histogram releaseToLastDelivery = DurationSeries.createHistogram(3);
   private long batchCount;
 
@@ -18,13 +20,14 @@ final class StageStatistics {
     this.periods = periods;
   }
 
-  /** The last three times are {@link RunDescription#NEVER} if unknown. */
+  /** The release time and the delivery times are {@link RunDescription#NEVER} if unknown. */
   void recordBatch(
       long oldestOrderNs,
       long newestOrderNs,
       long releaseTimeNs,
       long firstDeliveryNs,
-      long lastDeliveryNs) {
+      SpreadStatistics.Completion completion) {
+    long lastDeliveryNs = completion.lastDeliveryNs();
     if (!periods.isMeasured(oldestOrderNs)) {
       return;
     }
@@ -39,6 +42,10 @@ final class StageStatistics {
     newestOrderToRelease.recordValue(DurationSeries.clampDuration(releaseTimeNs - newestOrderNs));
     releaseToFirstDelivery.recordValue(
         DurationSeries.clampDuration(firstDeliveryNs - releaseTimeNs));
+    releaseToMedianDelivery.recordValue(
+        DurationSeries.clampDuration(completion.medianDeliveryNs() - releaseTimeNs));
+    releaseToCoreDelivery.recordValue(
+        DurationSeries.clampDuration(completion.coreDeliveryNs() - releaseTimeNs));
     releaseToLastDelivery.recordValue(DurationSeries.clampDuration(lastDeliveryNs - releaseTimeNs));
   }
 
@@ -52,6 +59,10 @@ final class StageStatistics {
     stages.put("newest_order_to_release", DurationSeries.summarizeDurations(newestOrderToRelease));
     stages.put(
         "release_to_first_delivery", DurationSeries.summarizeDurations(releaseToFirstDelivery));
+    stages.put(
+        "release_to_median_delivery", DurationSeries.summarizeDurations(releaseToMedianDelivery));
+    stages.put(
+        "release_to_core_delivery", DurationSeries.summarizeDurations(releaseToCoreDelivery));
     stages.put(
         "release_to_last_delivery", DurationSeries.summarizeDurations(releaseToLastDelivery));
     return stages;

@@ -111,7 +111,8 @@ class ReportFiguresTest {
     timesNs[0] = RunDescription.NEVER;
 
     assertEquals(
-        new SpreadStatistics.Completion(START_NS + 17 * MS, RunDescription.NEVER),
+        new SpreadStatistics.Completion(
+            START_NS + 9 * MS, START_NS + 17 * MS, RunDescription.NEVER),
         statistics.recordBatch(timesNs));
     assertEquals(17_000, statistics.coreSpread.summarizeDurations().max(), 20);
     assertEquals(1e12, statistics.spread.summarizeDurations().max());
