@@ -72,6 +72,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Authenticating live ciphertext](ciphertext-digest.md)
 - [Session tags](session-tags.md)
 - [The spool, and catching up as the live stream](spool.md)
+- [Catching up on a forwarding edge](catch-up.md)
 - [Readers that fall behind](slow-readers.md)
 - [Which replaying reader goes first](replay-order.md)
 - [The cost of one delivery, and the tail of a large audience](fanout-cost.md)

@@ -148,6 +148,11 @@ public final class Simulation {
     bottlenecks.add(new Bottleneck(sourceHost, targetHosts, delayNs, bytesPerSecond));
   }
 
+  /** Limits the total rate of all that other hosts send to {@code host}. */
+  public void limitDownlink(String host, long bytesPerSecond) {
+    impairLinks("*", List.of(host), 0, bytesPerSecond);
+  }
+
   /**
    * Limits the total rate of the connections from {@code sourceHost} to one port of the targets.
    */
@@ -330,7 +335,7 @@ public final class Simulation {
     Delay delay = delayByRoute.getOrDefault(new Route(sourceHost, targetHost), defaultDelay);
     long delayNs = delay.fixedNs + random.nextLong(delay.jitterNs + 1);
     for (Bottleneck queue : bottlenecks) {
-      if (queue.sourceHost.equals(sourceHost)
+      if (matchesHost(queue.sourceHost, sourceHost)
           && queue.targetHosts.contains(targetHost)
           && (queue.targetPort == ANY_PORT || queue.targetPort == targetPort)) {
         queue.emptyTimeNs =

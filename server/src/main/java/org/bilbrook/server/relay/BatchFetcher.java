@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.config.ClusterConfig;
@@ -16,6 +17,7 @@ import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.FetchResult;
 import org.bilbrook.server.node.release.ReleasePosition;
 import org.bilbrook.server.node.release.TreeNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches what an edge relay's participants need and its spool lacks. A gap is fetched once for all
@@ -24,12 +26,18 @@ import org.bilbrook.server.node.release.TreeNode;
 final class BatchFetcher implements Agent {
   private static final int SIBLING_COUNT = 4;
 
+  /** While so many siblings answer, nothing is read ahead from followers, which commits need. */
+  private static final int MIN_SIBLING_COUNT = 2;
+
   private static final int READ_AHEAD_BATCH_COUNT = 2048;
 
   /** A gap is also requested from the next source when its request has taken this long. */
   private static final long PARALLEL_FETCH_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(60);
 
-  /** The same for old history. A link that delivers any data never reaches its idle timeout. */
+  /**
+   * The same for old history, and while the downlink may be full. A link that delivers any data
+   * never reaches its idle timeout.
+   */
   private static final long PARALLEL_HISTORY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final TreeNode node;
@@ -39,7 +47,16 @@ final class BatchFetcher implements Agent {
   private final ArrayDeque<Fetch> gapFetches = new ArrayDeque<>();
   private final ArrayDeque<Fetch> historyFetches = new ArrayDeque<>();
 
+  private final FetchProgress progress;
+  private final RecentHistory recentHistory = new RecentHistory();
+
+  /** The batches of old history that readers will need after their present replies. */
+  private final LongArrayList prefetchBatchNumbers = new LongArrayList();
+
   private ClusterConfig followedCluster;
+
+  /** Whether batches arrive while no link is spare: the downlink may be full. */
+  private boolean isSaturated;
 
   /** The first batch that a reader lacks, from which all gaps are filled ahead of it. */
   private long readAheadBatchNumber = Long.MAX_VALUE;
@@ -47,6 +64,7 @@ final class BatchFetcher implements Agent {
   BatchFetcher(TreeNode node, RelayState state) {
     this.node = node;
     this.state = state;
+    progress = new FetchProgress(node.getMonotonicTimeNs());
     followedCluster = node.cluster();
     updateLinks();
   }
@@ -80,6 +98,12 @@ final class BatchFetcher implements Agent {
       readAhead(spool, nowNs);
     }
     historyFetches.removeIf(fetch -> advanceFetch(fetch, nowNs));
+    if (spool != null) {
+      prefetchHistory(spool, nowNs);
+    }
+    isSaturated =
+        nowNs - progress.receiveTimeNs < PARALLEL_FETCH_DELAY_NS
+            && findSpareLink(null, nowNs) == null;
     return workCount;
   }
 
@@ -118,7 +142,7 @@ final class BatchFetcher implements Agent {
         previousLinks.stream()
             .filter(link -> link.getSource().name().equals(source.name()))
             .findAny()
-            .orElseGet(() -> new FetchLink(node, source, port)));
+            .orElseGet(() -> new FetchLink(node, source, port, progress, recentHistory)));
   }
 
   /** Asks the next source if it is time to, and returns whether the request has ended. */
@@ -126,10 +150,18 @@ final class BatchFetcher implements Agent {
     if (fetch.isGap && fetch.spool.getCompleteEntry(fetch.batchNumber) != null) {
       fetch.result = FetchResult.createSuccess(fetch.batchNumber + 1);
     }
+    if (fetch.isHistory() && fetch.result == null) {
+      recentHistory.answerFetch(fetch);
+    }
     if (fetch.isCancelled && fetch.result == null && fetch.batchNumber == readAheadBatchNumber) {
       readAheadBatchNumber = Long.MAX_VALUE;
     }
     if (fetch.result != null || fetch.isCancelled) {
+      if (fetch.isSequential
+          && fetch.result != null
+          && prefetchBatchNumbers.size() < links.size()) {
+        prefetchBatchNumbers.addLong(fetch.result.nextBatchNumber());
+      }
       return true;
     }
     if (isInFlight(fetch, nowNs)) {
@@ -139,7 +171,7 @@ final class BatchFetcher implements Agent {
     for (FetchLink link : links) {
       if (link.isConnected()
           && !fetch.resultsBySource.containsKey(link.getSource().name())
-          && (fetch.isGap || link.getSource().role() == NodeRole.REPLICA)
+          && (fetch.isGap || canServeHistory(link, fetch, nowNs))
           && (best == null || rankLink(link, fetch, nowNs) < rankLink(best, fetch, nowNs))) {
         best = link;
       }
@@ -204,9 +236,9 @@ final class BatchFetcher implements Agent {
         Math.min(spool.getReleasedBatchNumber(), readAheadBatchNumber + READ_AHEAD_BATCH_COUNT);
     long batchNumber = readAheadBatchNumber;
     for (FetchLink link : links) {
-      if (link.canReadAhead(nowNs) && !link.getSource().name().equals(state.leaderName)) {
+      if (isSpare(link, nowNs)) {
         while (batchNumber <= endBatchNumber
-            && (!spool.isMissing(batchNumber) || isRequested(batchNumber, nowNs))) {
+            && (!spool.isMissing(batchNumber) || isRequested(batchNumber))) {
           batchNumber++;
         }
         if (batchNumber > endBatchNumber || !spool.isGap(batchNumber)) {
@@ -218,11 +250,67 @@ final class BatchFetcher implements Agent {
     }
   }
 
+  /** Gives spare links the old history that follows the replies which readers are being sent. */
+  private void prefetchHistory(Spool spool, long nowNs) {
+    for (int index = 0; index < prefetchBatchNumbers.size(); index++) {
+      long batchNumber = prefetchBatchNumbers.getLong(index);
+      if (batchNumber > 0
+          && !spool.isGap(batchNumber)
+          && batchNumber <= spool.getReleasedBatchNumber()
+          && spool.isMissing(batchNumber)) {
+        var fetch = new Fetch(spool, batchNumber, 0);
+        FetchLink link = findSpareLink(fetch, nowNs);
+        if (link != null && !recentHistory.answerFetch(fetch) && !isInFlight(fetch, nowNs)) {
+          link.startFetch(fetch, nowNs);
+        }
+      }
+    }
+    prefetchBatchNumbers.clear();
+  }
+
+  /** Returns a spare link that can serve {@code historyFetch}, or any if that is null. */
+  private @Nullable FetchLink findSpareLink(@Nullable Fetch historyFetch, long nowNs) {
+    for (FetchLink link : links) {
+      if (isSpare(link, nowNs)
+          && (historyFetch == null || canServeHistory(link, historyFetch, nowNs))) {
+        return link;
+      }
+    }
+    return null;
+  }
+
+  private boolean isSpare(FetchLink link, long nowNs) {
+    NodeConfig source = link.getSource();
+    return link.canReadAhead(nowNs)
+        && !source.name().equals(state.leaderName)
+        && (source.role() == NodeRole.RELAY || countWorkingSiblings(nowNs) < MIN_SIBLING_COUNT);
+  }
+
+  private int countWorkingSiblings(long nowNs) {
+    int count = 0;
+    for (FetchLink link : links) {
+      boolean isSibling = link.getSource().role() == NodeRole.RELAY;
+      count += isSibling && link.isWorking() && !isStalledForGap(link, nowNs) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** An idle sibling may still have what this relay's spool has evicted early. */
+  private static boolean canServeHistory(FetchLink link, Fetch fetch, long nowNs) {
+    return link.getSource().role() == NodeRole.REPLICA
+        || (fetch.isHistory()
+            && fetch.spool.isRecent(fetch.batchNumber)
+            && link.canReadAhead(nowNs));
+  }
+
   private boolean isInFlight(Fetch fetch, long nowNs) {
-    return fetch.isGap
-        ? isRequested(fetch.batchNumber, nowNs)
-        : links.stream()
-            .anyMatch(link -> fetch.equals(link.getFetch()) && !isStalled(link, fetch, nowNs));
+    for (FetchLink link : links) {
+      Fetch current = link.getFetch();
+      if (current != null && current.isAnswerTo(fetch) && !isStalled(link, fetch, nowNs)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -231,10 +319,16 @@ final class BatchFetcher implements Agent {
    * reply.
    */
   private boolean isStalled(FetchLink link, Fetch fetch, long nowNs) {
-    long busyDurationNs = link.getBusyDurationNs(nowNs);
     return fetch.isGap
-        ? busyDurationNs >= PARALLEL_FETCH_DELAY_NS
-        : busyDurationNs >= PARALLEL_HISTORY_DELAY_NS && countIdleReplicaLinks() > 1;
+        ? isStalledForGap(link, nowNs)
+        : link.getBusyDurationNs(nowNs) >= PARALLEL_HISTORY_DELAY_NS && countIdleReplicaLinks() > 1;
+  }
+
+  /** On a full downlink all requests are slow, and a duplicate would slow them further. */
+  private boolean isStalledForGap(FetchLink link, long nowNs) {
+    boolean isDownlinkSlow = isSaturated && link.countLaterReplies() < 2L * links.size();
+    return link.getBusyDurationNs(nowNs)
+        >= (isDownlinkSlow ? PARALLEL_HISTORY_DELAY_NS : PARALLEL_FETCH_DELAY_NS);
   }
 
   private long countIdleReplicaLinks() {
@@ -244,14 +338,10 @@ final class BatchFetcher implements Agent {
         .count();
   }
 
-  private boolean isRequested(long batchNumber, long nowNs) {
+  private boolean isRequested(long batchNumber) {
     for (FetchLink link : links) {
       Fetch current = link.getFetch();
-      if (current != null
-          && current.isGap
-          && current.batchNumber <= batchNumber
-          && batchNumber <= current.lastBatchNumber
-          && link.getBusyDurationNs(nowNs) < PARALLEL_FETCH_DELAY_NS) {
+      if (current != null && current.coversGap(batchNumber)) {
         return true;
       }
     }

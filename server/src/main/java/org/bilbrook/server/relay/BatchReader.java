@@ -32,6 +32,7 @@ final class BatchReader {
   private @Nullable TopicStarts topicStarts;
   private boolean includesEvents;
   private long awaitedBatchNumber = -1;
+  private long historyEndBatchNumber = -1;
   private long waitStartNs;
   private long retryTimeNs;
 
@@ -123,6 +124,7 @@ final class BatchReader {
         fetch = new Fetch(spool, batchNumber, sequence);
         fetch.topics = sequence == FeedCodec.LATEST_SNAPSHOTS ? topics : ResultList.NO_RECORDS;
         fetch.includesEvents = includesEvents;
+        fetch.isSequential = batchNumber == historyEndBatchNumber;
         fetcher.submitFetch(fetch);
       }
       return 0;
@@ -134,6 +136,7 @@ final class BatchReader {
     fetch = null;
     if (result.status() == Status.OK) {
       history = current.entries;
+      historyEndBatchNumber = history.isEmpty() ? -1 : result.nextBatchNumber();
       topicStarts = current.topicStarts;
       return result.nextBatchNumber();
     }

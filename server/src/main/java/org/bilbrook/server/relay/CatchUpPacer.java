@@ -3,8 +3,8 @@ package org.bilbrook.server.relay;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spaces a worker's turns for readers that catch up, so that they take only the uplink that the
- * child relays leave. See journal/edge-forwarding.md.
+ * Spaces a worker's turns for remote readers that catch up, so that they take only the uplink that
+ * the child relays leave. See journal/edge-forwarding.md.
  */
 final class CatchUpPacer {
   private static final long FIRST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);

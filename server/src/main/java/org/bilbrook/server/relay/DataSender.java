@@ -141,22 +141,27 @@ final class DataSender {
       return 1;
     }
 
-    if (pacer.isTurnDue(nowNs) && sendOlderBacklog(releasedBatchNumber, nowNs)) {
-      pacer.recordTurn(nowNs);
+    if (sendOlderBacklog(releasedBatchNumber, nowNs)) {
       return 1;
     }
     return nearlyLive.getMinWaitNs() < KeyReleaser.POLLING_LEAD_NS ? 1 : 0;
   }
 
   private boolean sendOlderBacklog(long releasedBatchNumber, long nowNs) {
+    boolean isUplinkTurn = pacer.isTurnDue(nowNs);
     boolean isHistoryTurn = orderRandom.nextInt(TURNS_PER_HISTORY_TURN) == 0;
     for (FeedStream.Priority priority : isHistoryTurn ? PRIORITIES_FAVOURING_HISTORY : PRIORITIES) {
       int startIndex = drawStartIndex(priority, releasedBatchNumber);
       for (int count = 0; startIndex >= 0 && count < sessions.size(); count++) {
-        FeedStream stream = sessions.get((startIndex + count) % sessions.size()).stream;
-        if (stream.hasBacklog(releasedBatchNumber)
+        ParticipantSession session = sessions.get((startIndex + count) % sessions.size());
+        FeedStream stream = session.stream;
+        if ((session.isLocal || isUplinkTurn)
+            && stream.hasBacklog(releasedBatchNumber)
             && stream.getPriority() == priority
             && stream.sendBacklog(nowNs)) {
+          if (!session.isLocal) {
+            pacer.recordTurn(nowNs);
+          }
           return true;
         }
       }

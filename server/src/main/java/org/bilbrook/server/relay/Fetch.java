@@ -60,6 +60,11 @@ final class Fetch {
   /** Their starts. The worker may use them once {@link #result} is set. */
   @Nullable TopicStarts topicStarts;
 
+  /**
+   * Whether the reader has just finished the preceding reply, and so will need the next one too.
+   */
+  boolean isSequential;
+
   boolean includesEvents;
   boolean canChangeReference = true;
 
@@ -76,6 +81,22 @@ final class Fetch {
     releasedBatchNumber = reference.batchNumber();
     isGap = batchNumber > 0 && spool.isGap(batchNumber);
     lastBatchNumber = isGap ? findRequestEnd() : releasedBatchNumber;
+  }
+
+  /** Returns whether this requests batches that do not go into the spool. */
+  boolean isHistory() {
+    return !isGap && batchNumber > 0;
+  }
+
+  boolean coversGap(long number) {
+    return isGap && batchNumber <= number && number <= lastBatchNumber;
+  }
+
+  /** Returns whether a successful reply to this request also answers {@code other}. */
+  boolean isAnswerTo(Fetch other) {
+    return other.isGap
+        ? coversGap(other.batchNumber)
+        : equals(other) || (isHistory() && batchNumber == other.batchNumber);
   }
 
   private long findRequestEnd() {

@@ -30,6 +30,8 @@ final class FetchLink implements ConnectionHandler {
   private static final long MAX_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final NodeConfig source;
+  private final FetchProgress progress;
+  private final RecentHistory history;
   private final ReconnectingLink link;
   private final FeedCodec codec = new FeedCodec();
   private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
@@ -40,9 +42,13 @@ final class FetchLink implements ConnectionHandler {
   private @Nullable Fetch fetch;
   private @Nullable TopicStarts topicStarts;
   private long startTimeNs;
+  private long startReplyCount;
   private boolean hasFailed;
 
-  FetchLink(TreeNode node, NodeConfig source, int port) {
+  FetchLink(
+      TreeNode node, NodeConfig source, int port, FetchProgress progress, RecentHistory history) {
+    this.progress = progress;
+    this.history = history;
     this.source = source;
     link =
         new ReconnectingLink(
@@ -71,11 +77,21 @@ final class FetchLink implements ConnectionHandler {
     return fetch == null ? 0 : nowNs - startTimeNs;
   }
 
+  /** Returns how many replies of other links have ended since this link's last request. */
+  long countLaterReplies() {
+    return progress.replyCount - startReplyCount;
+  }
+
   /** Returns whether the link is idle, and its source has not just lacked a batch. */
   boolean canReadAhead(long nowNs) {
     return fetch == null
         && isConnected()
         && (!hasFailed || nowNs - startTimeNs > MAX_RETRY_DELAY_NS);
+  }
+
+  /** Returns whether the link is open, and its last reply was no failure. */
+  boolean isWorking() {
+    return isConnected() && !hasFailed;
   }
 
   int maintainLink() {
@@ -91,6 +107,7 @@ final class FetchLink implements ConnectionHandler {
   void startFetch(Fetch request, long nowNs) {
     fetch = request;
     startTimeNs = nowNs;
+    startReplyCount = progress.replyCount;
     request.resultsBySource.put(source.name(), null);
     var message = codec.startMessage(new FetchRequestEncoder());
     message
@@ -133,8 +150,14 @@ final class FetchLink implements ConnectionHandler {
       var message = codec.wrapDecoder(new TopicStartsDecoder());
       topicStarts = FeedCodec.readField(() -> TopicStarts.decodeMessage(message));
     } else {
+      progress.receiveTimeNs = receiveTimeNs;
       storeBatch(fetch, SpoolEntry.copyKey(codec.wrapDecoder(keyDecoder)));
     }
+  }
+
+  @Override
+  public void onPartialMessage(Connection connection, int receivedLength, long receiveTimeNs) {
+    progress.receiveTimeNs = receiveTimeNs;
   }
 
   @Override
@@ -171,7 +194,9 @@ final class FetchLink implements ConnectionHandler {
     if (fetch != null) {
       fetch.resultsBySource.put(source.name(), result);
       hasFailed = result.status() != Status.OK;
+      progress.replyCount += hasFailed ? 0 : 1;
       if (!hasFailed && fetch.result == null) {
+        history.addReply(fetch.spool, entries);
         fetch.entries.addAll(entries);
         fetch.topicStarts = topicStarts;
         fetch.result = result;

@@ -26,6 +26,9 @@ final class ParticipantSession {
   final FeedStream stream;
   final PathCompensation path;
 
+  /** Whether the participant is on the host of a forwarding edge, and so uses no uplink. */
+  final boolean isLocal;
+
   private final WorkerContext context;
   private final Spool spool;
   private final SessionView view;
@@ -39,6 +42,7 @@ final class ParticipantSession {
   private boolean isLiveEndConfirmed;
 
   ParticipantSession(WorkerContext context, Spool spool, Connection control, Firm firm) {
+    isLocal = context.state.uplink.isLocal(control.getRemoteAddress());
     this.context = context;
     this.spool = spool;
     this.firm = firm;

@@ -33,7 +33,10 @@ final class RelayState {
 
   volatile RelayProgress progress = RelayProgress.NONE;
 
-  /** Counts the milliseconds in which stripes waited for most child relays. */
+  /** Whether stripes wait for most child relays. */
+  volatile boolean isForwardingBacklogged;
+
+  /** Counts the milliseconds in which {@link #isForwardingBacklogged} was set. */
   final AtomicLong forwardingBacklogCount = new AtomicLong();
 
   volatile boolean hasLeader;

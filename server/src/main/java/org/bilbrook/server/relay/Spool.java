@@ -217,8 +217,12 @@ final class Spool {
 
   /** Returns whether a missing batch is recent enough to be fetched into the spool. */
   boolean isGap(long batchNumber) {
-    return batchNumber > lastEvictedBatchNumber
-        && batchNumber > getReleasedBatchNumber() - MAX_BATCH_COUNT / 8;
+    return batchNumber > lastEvictedBatchNumber && isRecent(batchNumber);
+  }
+
+  /** Returns whether the spool of another edge relay is likely to have a released batch. */
+  boolean isRecent(long batchNumber) {
+    return batchNumber > getReleasedBatchNumber() - MAX_BATCH_COUNT / 8;
   }
 
   private static boolean isKeyOf(TreeKeyDecoder key, Ciphertext ciphertext) {

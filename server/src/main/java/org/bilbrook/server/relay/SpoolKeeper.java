@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The background work on a relay's spool: it removes ciphertexts whose digest is wrong, and serves
- * the others to sibling relays. Clients verify the digest, or a worker before it sends a tag, so
- * the live path does not wait for this.
+ * the others to sibling relays while its uplink has room. Clients verify the digest, or a worker
+ * before it sends a tag, so the live path does not wait for this.
  */
 final class SpoolKeeper implements Agent, FetchServer.BatchSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpoolKeeper.class);
@@ -70,7 +70,11 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
   public int sendBatch(long batchNumber, ReleasePosition released, Connection connection) {
     Spool spool = state.spool;
     SpoolEntry entry = spool == null ? null : spool.getCompleteEntry(batchNumber);
-    if (entry == null || batchNumber > verifiedBatchNumber || state.isDegraded) {
+    if (spool == null
+        || entry == null
+        || batchNumber > verifiedBatchNumber
+        || state.isDegraded
+        || state.isForwardingBacklogged) {
       return 0;
     }
     Ciphertext ciphertext = entry.requireCiphertext();
@@ -84,12 +88,16 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
         ciphertext.buffer(),
         ciphertext.offset(),
         ciphertext.totalLength());
+    if (!spool.isStored(batchNumber, ciphertext)) {
+      connection.close("batch " + batchNumber + " was evicted while it was copied");
+    }
     return ciphertext.totalLength();
   }
 
   @Override
   public FetchResult explainMissingBatch(long batchNumber) {
-    return FetchResult.createFailure(Status.UNAVAILABLE, "this relay lacks batch " + batchNumber);
+    return FetchResult.createFailure(
+        Status.UNAVAILABLE, "this relay cannot send batch " + batchNumber);
   }
 
   @Override

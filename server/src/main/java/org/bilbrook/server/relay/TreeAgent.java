@@ -126,7 +126,8 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
       parents.maintainLinks(lastKeyBatchNumber, nowNs);
       keys.emitDueKeys(nowNs);
       assembler.completeDueAssemblies(nowNs);
-      if (children != null && children.isMostlyBacklogged()) {
+      state.isForwardingBacklogged = children != null && children.isMostlyBacklogged();
+      if (state.isForwardingBacklogged) {
         state.forwardingBacklogCount.incrementAndGet();
       }
     }
