@@ -49,6 +49,8 @@
   <sbe:message name="Fragment" id="3" description="At each slot boundary and at least every 10 ms, even if closedThroughNs is unchanged. Runs follow, to the end of the message. Fragments with runs are retained until resolved. The leader may stop reading, so a source sends only while its connection's queue is short">
     <field name="fragmentNumber" id="1" type="int64" description="Increasing, from 1"/>
     <field name="closedThroughNs" id="2" type="int64" description="No later fragment has an order whose time is below it, except those resent in a handover"/>
+    <field name="closeTimeNs" id="3" type="int64" description="The market time at which the source closed through closedThroughNs. Only for diagnosis"/>
+    <field name="lastGatewayId" id="4" type="int32" description="The gateway for which it waited last, or -1 if for none, or if its own thread stalled. Only for diagnosis"/>
   </sbe:message>
   <sbe:message name="LogonRequest" id="4" description="Repeated after each SourceAccepted until LogonAccepted or SessionClosed answers it">
     <field name="gatewayId" id="1" type="uint16"/>

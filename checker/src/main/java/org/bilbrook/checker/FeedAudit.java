@@ -244,6 +244,7 @@ final class FeedAudit {
       }
       maxThreshold = Math.max(maxThreshold, periods.isMeasured(newestOrderNs) ? threshold : -1);
       stages.recordBatch(
+          batch.batchNumber(),
           oldestOrderNs,
           newestOrderNs,
           deliveries.getReleaseTimes().getTrueReleaseTimeNs(batch.batchNumber()),

@@ -77,6 +77,7 @@ record ReportAssembler(
             countFalseFlags(Long.MIN_VALUE, run.measurementStartNs()),
             violations.getExamples(),
             feed.getStages().summarizeStages(),
+            feed.getStages().listSlowestBatches(),
             listFaults(),
             detections,
             listSeconds(capacity.listStallShares()),

@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 final class SpreadStatistics {
   private static final int CORE_PERCENTILE = 90;
 
-  /** When a batch reached the participant at the 90th percentile and the last one, or NEVER. */
-  record Completion(long medianDeliveryNs, long coreDeliveryNs, long lastDeliveryNs) {
+  /** When a batch reached the median participant, the 90th percentile and the last, or NEVER. */
+  record Completion(
+      long medianDeliveryNs, long coreDeliveryNs, long lastDeliveryNs, int lastParticipantIndex) {
     static final Completion NONE =
-        new Completion(RunDescription.NEVER, RunDescription.NEVER, RunDescription.NEVER);
+        new Completion(RunDescription.NEVER, RunDescription.NEVER, RunDescription.NEVER, -1);
   }
 
   final DurationSeries spread;
@@ -81,8 +82,12 @@ final class SpreadStatistics {
     long lastNs = sortedTimesNs[count - 1];
     spread.recordDuration(firstNs, lastNs);
     coreSpread.recordDuration(firstNs, coreNs);
+    int lastSlot = 0;
     for (int slot = 0; slot < count; slot++) {
-      lastCounts[slot] += deliveryTimesNs[slot] == lastNs ? 1 : 0;
+      if (deliveryTimesNs[slot] == lastNs) {
+        lastCounts[slot]++;
+        lastSlot = slot;
+      }
       if (isThreaded[slot]) {
         threadedSpread.recordDuration(firstNs, deliveryTimesNs[slot]);
       }
@@ -93,7 +98,7 @@ final class SpreadStatistics {
       leads.recordBatch(
           deliveryTimesNs, lowerMedianNs + (sortedTimesNs[count / 2] - lowerMedianNs) / 2);
     }
-    return new Completion(lowerMedianNs, coreNs, lastNs);
+    return new Completion(lowerMedianNs, coreNs, lastNs, participantIndexes[lastSlot]);
   }
 
   long getLateCount(int secondIndex) {

@@ -1,13 +1,21 @@
 package org.bilbrook.checker;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import org.HdrHistogram.Histogram;
 import org.bilbrook.checker.report.Report;
 
 /** The stages of latency that clients can observe, per measured batch outside fault windows. */
 final class StageStatistics {
+  private static final int MAX_SLOW_BATCH_COUNT = 1000;
+  private static final Comparator<Report.SlowBatch> BY_LATENCY =
+      Comparator.comparingLong(Report.SlowBatch::getLatencyNs);
+
   private final RunPeriods periods;
+  private final PriorityQueue<Report.SlowBatch> slowestBatches = new PriorityQueue<>(BY_LATENCY);
   private final Histogram batchSpan = DurationSeries.createHistogram(3);
   private final Histogram newestOrderToRelease = DurationSeries.createHistogram(3);
   private final Histogram releaseToFirstDelivery = DurationSeries.createHistogram(3);
@@ -22,6 +30,7 @@ final class StageStatistics {
 
   /** The release time and the delivery times are {@link RunDescription#NEVER} if unknown. */
   void recordBatch(
+      long batchNumber,
       long oldestOrderNs,
       long newestOrderNs,
       long releaseTimeNs,
@@ -38,6 +47,17 @@ final class StageStatistics {
             < lastDeliveryNs - oldestOrderNs) {
       return;
     }
+    slowestBatches.add(
+        new Report.SlowBatch(
+            batchNumber,
+            oldestOrderNs,
+            releaseTimeNs,
+            firstDeliveryNs,
+            lastDeliveryNs,
+            completion.lastParticipantIndex()));
+    if (slowestBatches.size() > MAX_SLOW_BATCH_COUNT) {
+      slowestBatches.remove();
+    }
     batchSpan.recordValue(DurationSeries.clampDuration(newestOrderNs - oldestOrderNs));
     newestOrderToRelease.recordValue(DurationSeries.clampDuration(releaseTimeNs - newestOrderNs));
     releaseToFirstDelivery.recordValue(
@@ -51,6 +71,13 @@ final class StageStatistics {
 
   long getBatchCount() {
     return batchCount;
+  }
+
+  List<Report.SlowBatch> listSlowestBatches() {
+    return slowestBatches.stream()
+        .sorted(BY_LATENCY.reversed())
+        .limit(Math.ceilDiv(batchSpan.getTotalCount(), 100))
+        .toList();
   }
 
   Map<String, Report.Percentiles> summarizeStages() {

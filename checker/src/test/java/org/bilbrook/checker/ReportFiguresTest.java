@@ -112,7 +112,7 @@ class ReportFiguresTest {
 
     assertEquals(
         new SpreadStatistics.Completion(
-            START_NS + 9 * MS, START_NS + 17 * MS, RunDescription.NEVER),
+            START_NS + 9 * MS, START_NS + 17 * MS, RunDescription.NEVER, 0),
         statistics.recordBatch(timesNs));
     assertEquals(17_000, statistics.coreSpread.summarizeDurations().max(), 20);
     assertEquals(1e12, statistics.spread.summarizeDurations().max());

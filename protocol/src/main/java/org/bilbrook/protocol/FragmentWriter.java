@@ -23,12 +23,17 @@ public final class FragmentWriter {
   /** Longest fragment that the leader accepts. A slot with more content takes several. */
   public static final int MAX_FRAGMENT_LENGTH = 1024 * 1024;
 
+  /** The {@code lastGatewayId} of a closure that waited for no gateway. */
+  public static final int NO_GATEWAY_ID = -1;
+
   private final MessageHeaderEncoder messageHeader = new MessageHeaderEncoder();
   private final FragmentEncoder fragment = new FragmentEncoder();
   private final RunHeaderEncoder run = new RunHeaderEncoder();
   private MutableDirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
   private int limit;
+  private long closeTimeNs;
+  private int lastGatewayId = NO_GATEWAY_ID;
 
   /** Starts an empty fragment at {@code offset}. */
   public FragmentWriter startFragment(MutableDirectBuffer buffer, int offset) {
@@ -123,12 +128,20 @@ public final class FragmentWriter {
     return limit - offset;
   }
 
+  /** Sets the diagnostic fields of this fragment and the following ones. */
+  public void setClosure(long newCloseTimeNs, int newLastGatewayId) {
+    closeTimeNs = newCloseTimeNs;
+    lastGatewayId = newLastGatewayId;
+  }
+
   /** Writes the fragment's header and returns the fragment's length. */
   public int finishFragment(long fragmentNumber, long closedThroughNs) {
     fragment
         .wrapAndApplyHeader(buffer, offset, messageHeader)
         .fragmentNumber(fragmentNumber)
-        .closedThroughNs(closedThroughNs);
+        .closedThroughNs(closedThroughNs)
+        .closeTimeNs(closeTimeNs)
+        .lastGatewayId(lastGatewayId);
     return getLength();
   }
 

@@ -136,6 +136,7 @@ public record Report(
    * @param ordersWithoutModel orders whose model was published before the recording began, so that
    *     their probabilities were not checked
    * @param participantsBehind participants that had not reached the end of the feed
+   * @param slowestBatches the slowest 1%, and at most 1,000, with the slowest first
    * @param leadsUs the median lead of each healthy participant
    */
   public record Details(
@@ -152,6 +153,7 @@ public record Report(
       long warmupFalseFlagCount,
       Map<String, List<String>> violationExamples,
       Map<String, Percentiles> stagesUs,
+      @JsonIgnore List<SlowBatch> slowestBatches,
       List<Fault> faults,
       List<Detection> detections,
       List<Second> seconds,
@@ -162,6 +164,19 @@ public record Report(
       List<GatewayCounts> gateways,
       List<ClockError> clockErrors,
       List<ClockTrace> clockTraces) {}
+
+  /** The true times at which clients observed a batch. */
+  public record SlowBatch(
+      long batchNumber,
+      long oldestOrderNs,
+      long releaseTimeNs,
+      long firstDeliveryNs,
+      long lastDeliveryNs,
+      int lastParticipantIndex) {
+    public long getLatencyNs() {
+      return lastDeliveryNs - oldestOrderNs;
+    }
+  }
 
   /**
    * One injected fault, with the longest outage that overlaps it and the refusals until the next

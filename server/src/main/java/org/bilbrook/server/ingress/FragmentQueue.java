@@ -73,6 +73,11 @@ final class FragmentQueue implements Backlog {
     return writer;
   }
 
+  /** See {@link FragmentWriter#setClosure}. */
+  void recordClosure(long closeTimeNs, int lastGatewayId) {
+    writer.setClosure(closeTimeNs, lastGatewayId);
+  }
+
   /** Adds a summary to the open fragment, where it replaces an earlier one of its gateway. */
   void addClockSummary(ClockSummary summary) {
     openSummariesByGateway.put(summary.gatewayId(), summary);

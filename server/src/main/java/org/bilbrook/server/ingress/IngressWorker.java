@@ -215,6 +215,9 @@ public final class IngressWorker implements Agent {
     long previousNs = closer.getClosedThroughNs();
     boolean hasClosed = closeDueSlots(marketTimeNs, nowNs);
     long closedThroughNs = closer.getClosedThroughNs();
+    if (hasClosed) {
+      fragments.recordClosure(marketTimeNs, closer.getLastGatewayId());
+    }
     Connection connection = leader.getConnection();
     if (nowNs - fragmentDueNs >= 0 || (hasClosed && connection != null)) {
       fragmentDueNs = nowNs + MAX_FRAGMENT_INTERVAL_NS;

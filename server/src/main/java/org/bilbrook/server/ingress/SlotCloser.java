@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.ArrayListUtil;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.server.node.limits.TokenBucket;
 
 /**
@@ -58,6 +59,11 @@ final class SlotCloser {
   private long peakFirmCount;
   private long peakEndNs;
   private long sharedLatenessNs;
+  private int lastGatewayId = FragmentWriter.NO_GATEWAY_ID;
+  private long closeTimeNs;
+  private long previousScanTimeNs;
+  private long maxScanGapNs;
+  private int holdingGatewayId = FragmentWriter.NO_GATEWAY_ID;
 
   SlotCloser(IngressSettings settings, long maxWindowNs, IngressMonitor monitor) {
     this.monitor = monitor;
@@ -76,6 +82,14 @@ final class SlotCloser {
    */
   long getRefusedThroughNs() {
     return Math.max(closedThroughNs, cutOffThroughNs);
+  }
+
+  /**
+   * Returns the gateway for which the last closure waited, or {@link FragmentWriter#NO_GATEWAY_ID}
+   * if one stall of this thread took most of the time since the previous closure.
+   */
+  int getLastGatewayId() {
+    return lastGatewayId;
   }
 
   /** Returns whether the worker holds its slots because it has lost all its gateways. */
@@ -118,11 +132,15 @@ final class SlotCloser {
     long drainTimeNs = Math.max(previousDrainTimeNs, deadlineNs);
     long closableThroughNs = nowNs;
     int awaitedCount = 0;
+    int previousHoldingGatewayId = holdingGatewayId;
+    holdingGatewayId = FragmentWriter.NO_GATEWAY_ID;
+    maxScanGapNs = Math.max(maxScanGapNs, nowNs - previousScanTimeNs);
+    previousScanTimeNs = nowNs;
     boolean isInGrace = drainTimeNs < graceEndNs;
     for (int index = 0; index < windows.size(); index++) {
       GatewayWindow window = windows.get(index);
       if (!window.isAwaited) {
-        closableThroughNs = Math.min(closableThroughNs, nowNs - window.minOpenNs);
+        closableThroughNs = limitClosure(closableThroughNs, window, nowNs - window.minOpenNs);
         continue;
       }
       awaitedCount++;
@@ -132,19 +150,17 @@ final class SlotCloser {
           lateWindows.add(window);
         }
       } else if (window.allowanceNs == 0 || isInGrace) {
-        closableThroughNs = Math.min(closableThroughNs, window.watermarkNs);
+        closableThroughNs = limitClosure(closableThroughNs, window, window.watermarkNs);
       } else {
         long expiredThroughNs = drainTimeNs - window.allowanceNs;
         closableThroughNs =
-            Math.min(closableThroughNs, Math.max(window.watermarkNs, expiredThroughNs));
+            limitClosure(closableThroughNs, window, Math.max(window.watermarkNs, expiredThroughNs));
       }
     }
     isCutOff &= !lateWindows.isEmpty() && drainTimeNs < cutOffEndNs;
     if (!lateWindows.isEmpty()) {
       closableThroughNs =
-          Math.min(
-              closableThroughNs,
-              chargeLateWindows(drainTimeNs, lateWindows.size() == awaitedCount));
+          chargeLateWindows(closableThroughNs, drainTimeNs, lateWindows.size() == awaitedCount);
       lateWindows.clear();
     }
     if (isCutOff) {
@@ -155,11 +171,24 @@ final class SlotCloser {
       return false;
     }
     closedThroughNs = closableThroughNs - closableThroughNs % settings.slotNs();
+    boolean hasStalled = maxScanGapNs > (nowNs - closeTimeNs) / 2;
+    lastGatewayId = hasStalled ? FragmentWriter.NO_GATEWAY_ID : previousHoldingGatewayId;
+    closeTimeNs = nowNs;
+    maxScanGapNs = 0;
     return true;
   }
 
-  /** Returns the lowest watermark among the late gateways that are still awaited. */
-  private long chargeLateWindows(long drainTimeNs, boolean areAllLate) {
+  /** Returns the lower of the two times, and notes {@code window} if that is {@code limitNs}. */
+  private long limitClosure(long closableThroughNs, GatewayWindow window, long limitNs) {
+    if (limitNs >= closableThroughNs) {
+      return closableThroughNs;
+    }
+    holdingGatewayId = window.logon.gatewayId();
+    return limitNs;
+  }
+
+  /** Limits {@code punctualThroughNs} by the watermarks of the late gateways that stay awaited. */
+  private long chargeLateWindows(long punctualThroughNs, long drainTimeNs, boolean areAllLate) {
     long lateFirmCount = countLateFirms();
     // Some gateway is the last to recover from a shared stall, which must not use up its credit.
     if (lateFirmCount >= peakFirmCount || drainTimeNs > peakEndNs) {
@@ -173,7 +202,7 @@ final class SlotCloser {
     if (lateFirmCount >= MIN_CONGESTED_FIRM_COUNT) {
       sharedLatenessNs += drainTimeNs - previousDrainTimeNs;
     }
-    long closableThroughNs = Long.MAX_VALUE;
+    long closableThroughNs = punctualThroughNs;
     for (int index = 0; index < lateWindows.size(); index++) {
       GatewayWindow window = lateWindows.get(index);
       long latenessNs = drainTimeNs - window.dueNs;
@@ -195,7 +224,7 @@ final class SlotCloser {
       }
       window.isAwaited |= isCutOff;
       if (window.isAwaited) {
-        closableThroughNs = Math.min(closableThroughNs, window.watermarkNs);
+        closableThroughNs = limitClosure(closableThroughNs, window, window.watermarkNs);
       } else {
         monitor.recordExpiredWait(window.logon, latenessNs, lateFirmCount);
       }

@@ -64,6 +64,11 @@ final class EntryWriter {
     return batchLength;
   }
 
+  /** Returns the time of the first order of the current entry's batch, which must have one. */
+  long getFirstOrderTimeNs() {
+    return batch.getCorrectedTimeNs(0);
+  }
+
   /** Returns the number of the last batch in a finished entry. */
   long getLastBatchNumber() {
     return nextBatchNumber - 1;

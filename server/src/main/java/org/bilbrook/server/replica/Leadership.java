@@ -7,6 +7,7 @@ import org.agrona.MutableDirectBuffer;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.node.time.MarketClock;
@@ -14,6 +15,8 @@ import org.bilbrook.server.replica.merge.ModelUpdater;
 import org.bilbrook.server.replica.merge.OrderMerger;
 import org.bilbrook.server.replica.merge.PublishableModel;
 import org.bilbrook.server.replica.merge.ResultLabeler;
+import org.bilbrook.server.replica.metrics.BatchTrace;
+import org.bilbrook.server.replica.metrics.BatchTracer;
 import org.bilbrook.server.replica.metrics.SequencerCounters;
 import org.bilbrook.server.replica.session.IngressMeter;
 import org.bilbrook.server.replica.session.LeaderSessions;
@@ -66,6 +69,7 @@ final class Leadership {
   private final OutcomeDispatcher dispatcher;
   private final SourceManager sources;
   private final ProposalTracker proposals;
+  private final BatchTracer tracer;
   private final DocumentChanger documents;
   private final HaltSwitch halt;
   private final EventWriter events;
@@ -108,6 +112,7 @@ final class Leadership {
     proposals =
         new ProposalTracker(
             counters.stages, services.monotonicClock(), services.settings().maxEntriesInFlight());
+    tracer = new BatchTracer(counters.slowestBatches);
     documents = new DocumentChanger(proposals);
     halt = new HaltSwitch(state, log, proposals);
     distributor = services.distributor();
@@ -167,6 +172,23 @@ final class Leadership {
     documents.startChange(document, future);
   }
 
+  /** Takes a fragment whose runs end at {@code limit}. */
+  void onFragment(SourceLink link, FragmentDecoder fragment, int limit) {
+    sources.onFragment(link, fragment, limit, halt.isHalted());
+    long marketTimeNs = services.marketClock().getTimeNs();
+    long closedThroughNs = sources.getClosedThroughNs(marketTimeNs);
+    if (closedThroughNs > tracer.getClosedThroughNs()) {
+      tracer.addClosure(
+          new BatchTrace.Closure(
+              closedThroughNs,
+              String.valueOf(link.getConnection().getPeerName()),
+              link.getSourceId(),
+              fragment.lastGatewayId(),
+              fragment.closeTimeNs(),
+              marketTimeNs));
+    }
+  }
+
   /** Takes a clock summary, which holds from the time through which its source has closed. */
   void onClockSummary(SourceLink link, ClockSummary summary) {
     Source source = sessions.getSource(link.getSourceId());
@@ -188,6 +210,7 @@ final class Leadership {
     dispatcher.onEntryApplied(committed);
     if (committed.hasBatch()) {
       distributor.onCommitted(committed.getBatchNumber(), index);
+      tracer.recordCommit(committed.getBatchNumber(), services.marketClock().getTimeNs());
     }
   }
 
@@ -206,6 +229,7 @@ final class Leadership {
         writeEntry(closedThroughNs);
         if (writer.getBatchLength() > 0) {
           proposals.recordMerge(marketTimeNs - closedThroughNs, nowNs);
+          traceMerge(marketTimeNs);
           isBatchUndistributed = true;
         }
       }
@@ -278,6 +302,18 @@ final class Leadership {
     counters.publishers = List.of();
     documents.failPendingChange();
     halt.failPendingChange();
+  }
+
+  private void traceMerge(long mergeStartNs) {
+    if (merger.getOrderCount() > 0) {
+      long orderTimeNs = writer.getFirstOrderTimeNs();
+      tracer.recordMerge(
+          writer.getLastBatchNumber(),
+          orderTimeNs,
+          orderTimeNs + model.prepared().getMaxEarlyShiftNs(),
+          mergeStartNs,
+          services.marketClock().getTimeNs());
+    }
   }
 
   private void supervisePublishers() {

@@ -144,6 +144,10 @@ public final class ReplicaService {
                 counters.evictionCount.get(),
                 counters.publishers));
     context.addAdminCommand("sequencer.stages", _ -> counters.stages.drainSummaries());
+    context.addAdminCommand(
+        "sequencer.slowest_batches", _ -> counters.slowestBatches.drainTraces());
+    context.addAdminCommand(
+        "sequencer.clear_slowest_batches", _ -> counters.slowestBatches.drainTraces().size());
     NodeMetrics metrics = context.getMetrics();
     counters.stages.addMetrics(metrics);
     metrics.addGauge(

@@ -525,7 +525,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       switch (header.templateId()) {
         case FragmentDecoder.TEMPLATE_ID -> {
           fragment.wrapAndApplyHeader(buffer, offset, header);
-          sources.onFragment(link, fragment, offset + length, current.getHaltSwitch().isHalted());
+          current.onFragment(link, fragment, offset + length);
         }
         case SourceResumeDecoder.TEMPLATE_ID -> {
           var resume = new SourceResumeDecoder().wrapAndApplyHeader(buffer, offset, header);

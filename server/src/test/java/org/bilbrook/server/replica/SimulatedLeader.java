@@ -15,6 +15,7 @@ import org.bilbrook.server.node.release.ImmediateDistributor;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.replica.health.SimulatedPlacement;
+import org.bilbrook.server.replica.metrics.BatchTrace;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.outcome.OutcomeQueryServer;
 import org.bilbrook.transport.Security;
@@ -54,6 +55,11 @@ public final class SimulatedLeader {
     this.settings = settings;
     this.simulation = simulation;
     this.marketClock = marketClock;
+  }
+
+  /** Returns the traces of the batches since the previous call. */
+  public List<BatchTrace> drainTraces() {
+    return sequencer.getCounters().slowestBatches.drainTraces();
   }
 
   /** Starts a leader of a new term at {@code address}, from the committed log. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +36,7 @@ import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.Workload;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
+import org.jspecify.annotations.Nullable;
 
 /** The load threads of one process. Thread-safe once constructed. */
 public final class LoadGenerator implements AutoCloseable {
@@ -190,9 +192,7 @@ public final class LoadGenerator implements AutoCloseable {
   /** Starts or ends {@code fault} on one client; does nothing if another process drives it. */
   public void setFaultActive(
       Fault.Target target, int clientIndex, ActiveFault fault, boolean isActive) {
-    Placement placement =
-        (target == Fault.Target.GATEWAY ? gatewayPlacements : participantPlacements)
-            .get(clientIndex);
+    Placement placement = findPlacement(target, clientIndex);
     if (placement != null) {
       placement.thread().executeTask(() -> placement.client().setFaultActive(fault, isActive));
     }
@@ -240,6 +240,14 @@ public final class LoadGenerator implements AutoCloseable {
         .collect(Collectors.toMap(LoadThread::getName, LoadThread::getLagNs));
   }
 
+  /** Returns the name of the thread that drives a client of this process. */
+  public String getThreadName(Fault.Target target, int clientIndex) {
+    Placement placement = findPlacement(target, clientIndex);
+    return placement == null
+        ? "threaded " + target.name().toLowerCase(Locale.ROOT) + " " + clientIndex
+        : placement.thread().getName();
+  }
+
   /** Returns the first messages about clients that have ended by themselves. */
   public List<String> getClientErrors() {
     return Stream.concat(clientErrors.stream(), threadedClients.getErrors().stream()).toList();
@@ -252,6 +260,11 @@ public final class LoadGenerator implements AutoCloseable {
     CloseHelper.closeAll(gatewayThreads);
     CloseHelper.closeAll(participantThreads);
     threadedClients.close();
+  }
+
+  private @Nullable Placement findPlacement(Fault.Target target, int clientIndex) {
+    return (target == Fault.Target.GATEWAY ? gatewayPlacements : participantPlacements)
+        .get(clientIndex);
   }
 
   private void startGatewayThread(Clients clients, List<Integer> gatewayIds) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,9 +16,11 @@ import java.util.StringJoiner;
 import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 import org.bilbrook.local.LocalNode;
+import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.replica.metrics.BatchTrace;
 import org.bilbrook.tools.fault.NodeControl;
 import org.bilbrook.tools.load.ClientStatus;
 import org.bilbrook.tools.load.LoadStatus;
@@ -44,6 +47,21 @@ final class HostMonitor {
     this.participantsNamedByFault = participantsNamedByFault;
     cpuMonitor = new CpuMonitor(control == null ? List.of() : control.nodes());
     drainStages();
+    callNodes("sequencer.clear_slowest_batches", node -> node.role() == NodeRole.REPLICA);
+  }
+
+  /** Returns the leaders' slowest batches since the start of the measurement, by batch number. */
+  Map<Long, TailAnalysis.LeaderTrace> fetchTraces() throws IOException {
+    Map<Long, TailAnalysis.LeaderTrace> traces = new HashMap<>();
+    Map<String, JsonNode> results =
+        callNodes("sequencer.slowest_batches", node -> node.role() == NodeRole.REPLICA);
+    for (Map.Entry<String, JsonNode> result : results.entrySet()) {
+      for (JsonNode element : result.getValue()) {
+        BatchTrace trace = AdminJson.MAPPER.treeToValue(element, BatchTrace.class);
+        traces.put(trace.batchNumber(), new TailAnalysis.LeaderTrace(result.getKey(), trace));
+      }
+    }
+    return traces;
   }
 
   void addSample(LoadStatus status, long trueTimeNs) {

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.bilbrook.checker.HostDelay;
+import org.bilbrook.checker.report.Report;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.affinity.CpuAssignment;
 import org.bilbrook.server.node.config.NodeRole;
@@ -22,6 +24,7 @@ import org.bilbrook.tools.load.ClientStatus;
 import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.load.LoadStatus;
 import org.bilbrook.tools.load.TrueClock;
+import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ public final class LoadSession {
   private final List<String> summaryLines = new ArrayList<>();
   private long measurementStartNs;
   private List<HostDelay> hostDelays = List.of();
+  private Map<Long, TailAnalysis.LeaderTrace> leaderTraces = Map.of();
 
   /** {@code output} receives the progress. {@code nodeControl} is null without the cluster file. */
   public LoadSession(
@@ -154,7 +158,19 @@ public final class LoadSession {
     }
     drainClients(drainTarget);
     collectProblems();
+    leaderTraces = monitor.fetchTraces();
     return monitor.createReport(load.getStatus(), activity);
+  }
+
+  /** Attributes the slowest batches of {@code report}, if this process ran the whole market. */
+  List<TailAnalysis.Attribution> attributeSlowestBatches(Report report) {
+    var analysis =
+        new TailAnalysis(
+            leaderTraces,
+            gatewayId -> load.getThreadName(Fault.Target.GATEWAY, gatewayId),
+            index -> load.getThreadName(Fault.Target.PARTICIPANT, index),
+            measurementStartNs);
+    return report.details().slowestBatches().stream().map(analysis::attributeBatch).toList();
   }
 
   /** Returns lines about processor use and the service's stages. */

@@ -18,6 +18,7 @@ import org.bilbrook.checker.FaultTimeline;
 import org.bilbrook.checker.PromiseChecker;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.checker.recording.DeferredRecording;
+import org.bilbrook.checker.report.Report;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
@@ -211,7 +212,11 @@ public final class LocalRun {
         extraKeys.put("hosts", Map.of("localhost", hostReport));
         extraKeys.put(
             "harness", HarnessSettings.collectSettings(workload, cluster.getConfig(), layout));
-        return new RunResult(scenario, checker.finish(), summaryLines, extraKeys);
+        Report report = checker.finish();
+        List<TailAnalysis.Attribution> slowestBatches = session.attributeSlowestBatches(report);
+        summaryLines.addAll(TailAnalysis.formatLines(slowestBatches));
+        extraKeys.put("slowest_batches", slowestBatches);
+        return new RunResult(scenario, report, summaryLines, extraKeys);
       }
     }
   }

@@ -82,6 +82,10 @@ class BenchCommandTest {
       }
       assertFalse(output.contains("acknowledged="), output);
     }
+    JsonNode slowestBatches = new ObjectMapper().readTree(report.toFile()).path("slowest_batches");
+    assertTrue(
+        slowestBatches.valueStream().anyMatch(batch -> batch.at("/stages_us/commit").asLong() > 0),
+        slowestBatches::toString);
   }
 
   @Test

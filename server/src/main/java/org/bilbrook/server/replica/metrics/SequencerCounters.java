@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Figures that the sequencer's thread writes and the admin threads read. */
 public final class SequencerCounters {
   public final StageTimer stages = new StageTimer();
+  public final SlowestBatches slowestBatches = new SlowestBatches();
   public final AtomicLong committedSequence = new AtomicLong();
   public final AtomicLong evictionCount = new AtomicLong();
   public final AtomicLong suspicionCount = new AtomicLong();
