@@ -38,6 +38,11 @@ public final class CpuPlanner {
         : hostCpus.subList(Math.ceilDiv(cpuCount, CPUS_PER_SHARED_CPU) - 1, cpuCount - 1);
   }
 
+  /** Returns the CPUs that a whole cluster takes on one host, including its tree threads' one. */
+  public static int countLocalCpus(int replicaCount, int workerCount) {
+    return replicaCount + LEADER_THREAD_COUNT + workerCount + 1;
+  }
+
   /** Divides {@code assignableCpus} among the nodes of each host, as far as they suffice. */
   public static List<NodeConfig> assignCpus(List<NodeConfig> nodes, List<Integer> assignableCpus) {
     var planner = new CpuPlanner(assignableCpus);

@@ -1,7 +1,9 @@
 package org.bilbrook.tools.run;
 
 import java.util.stream.IntStream;
+import org.bilbrook.server.setup.CpuPlanner;
 import org.bilbrook.tools.load.ThreadAssignment;
+import org.bilbrook.tools.load.ThreadedClientProcess;
 import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Workload;
 
@@ -136,6 +138,17 @@ public record ThreadLayout(
     // The checker runs after the load, unless the run is long, so its cores are normally free.
     int maxExtraCount =
         Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / CORES_PER_EXTRA_PARTICIPANT_THREAD;
+    int freeCpuCount =
+        CpuPlanner.selectAssignableCpus(IntStream.range(0, coreCount).boxed().toList()).size()
+            - CpuPlanner.countLocalCpus(
+                scenario.service().replicaCount(), ingressWorkers + relayWorkers)
+            - ThreadedClientProcess.CPU_COUNT
+            - gatewayThreads
+            - participantThreads;
+    // A further thread would take the CPU of the relays' tree threads; see journal/latency-tail.md.
+    if (!isAudienceLarge && freeCpuCount >= 0) {
+      maxExtraCount = Math.min(maxExtraCount, freeCpuCount);
+    }
     participantThreads =
         Math.clamp(
             (long) Math.ceil(sustainedBytesPerSecond / PARTICIPANT_THREAD_BYTES_PER_SECOND),

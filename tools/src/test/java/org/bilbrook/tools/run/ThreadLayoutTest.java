@@ -42,6 +42,12 @@ class ThreadLayoutTest {
   }
 
   @Test
+  void leavesACpuForTheTreeThreadsAtThePeakRate() {
+    assertEquals(
+        new ThreadLayout(6, 4, 4, 6), ThreadLayout.computeLayout(readWorkload("peak"), 32));
+  }
+
+  @Test
   void usesTheSmallestRedundantLayoutOnTwoCores() throws IOException {
     var expected = new ThreadLayout(1, 2, 2, 1);
 
