@@ -58,4 +58,3 @@ single-record changes.
 - While a segment is lost on every replica, no learner becomes a voter, and no voter can be removed.
 - A receipt's site is a hash of the replicas' addresses in the ingress's file. Two ingresses whose files differ there ignore the ended epochs in each other's receipts.
 - `log replace` and `log recover` count a spare as a replica, so they need three of four.
-- `model/recovery-gate.pml` still contains suspension, beside the gate's rules that it checks.

@@ -13,43 +13,16 @@
  * So are snapshots, and a follower's records that are not yet durable. The two rounds of reports
  * are one step, taken at the instant between them; report-rounds.pml checks that this is sound.
  *
- * As in Suspensions.java, each entry holds the current and the previous set of suspended replicas,
- * a change takes two entries with any others between them, and a replica decides by its log alone.
- * Also checked: the floor that the reports give covers every commit, and a replica that may stand
- * reaches it.
+ * Also checked: the floor that the reports give covers every commit. All replicas vote here;
+ * membership.pml changes the voters.
  *
  * Parameters: REPLICAS (3 or 5), CAMPAIGNS (at most 3, the first of which has won term 1),
- * RESTARTS, ENTRIES (at most 6), SUSPENDED (replicas whose suspension is committed at the start),
- * CHANGES (suspensions and resumptions that begin), WRITE_DELAY (1 makes the leader's write a
- * separate step), PROVISIONAL (1 if suspensions are provisional at the start), TOGGLES (changes of
- * that flag that begin), DECLARE_LOST (1 allows declarations of loss) and FORWARDING (1 lets replicas
- * copy better logs without a leader). FIRST_ENTRIES lowers ENTRIES for the first campaign. A BUG_
- * macro plants a bug.
- *
- * A replica that is declared lost may return on its disk at any time. It counts as damaged only
- * during a step in which a gate does without its report.
+ * RESTARTS, ENTRIES (at most 6), WRITE_DELAY (1 makes the leader's write a separate step) and
+ * FORWARDING (1 lets replicas copy better logs without a leader). A BUG_ macro plants a bug.
  */
 
-#ifndef FIRST_ENTRIES
-#define FIRST_ENTRIES ENTRIES
-#endif
-#ifndef SUSPENDED
-#define SUSPENDED 0
-#endif
-#ifndef CHANGES
-#define CHANGES 0
-#endif
 #ifndef WRITE_DELAY
 #define WRITE_DELAY 0
-#endif
-#ifndef PROVISIONAL
-#define PROVISIONAL 0
-#endif
-#ifndef TOGGLES
-#define TOGGLES 0
-#endif
-#ifndef DECLARE_LOST
-#define DECLARE_LOST 0
 #endif
 #ifndef FORWARDING
 #define FORWARDING 0
@@ -70,10 +43,6 @@
 #define ADMITTED 2
 #define RESTRICTED 3
 
-/* One replica at a time holds declarations of loss for its elections and resumptions. */
-#define DECLARER 1
-#define LOST 2
-
 /* Whatever refers to a replica is stored in it, so that sorting the array removes symmetry. */
 typedef Replica {
   byte term;
@@ -82,9 +51,6 @@ typedef Replica {
   byte gate;
   byte floor;
   byte isDamaged;
-  byte declaration; /* DECLARER, LOST or 0 */
-  byte current[CAMPAIGNS + 1]; /* by term, bit n: in that set of the entry that ends length n */
-  byte previous[CAMPAIGNS + 1];
   byte campaign;            /* 1 + the campaign that it runs, or 0 */
   byte counted[CAMPAIGNS];  /* the candidate has its vote, or the length that the leader counts */
   byte admission[CAMPAIGNS] /* the marker appended after the leader heard this incarnation */
@@ -95,38 +61,25 @@ typedef Campaign {
   short log;
   byte isActive;
   byte hasWon;
-  byte commitLength;
-  byte firstCommitLength; /* a lower bound of the commit length that an admission carries */
-  byte changeLength /* up to the term's first entry, or the last that changed a set */
+  byte commitLength
 }
 
 Replica replicas[REPLICAS];
 Campaign campaigns[CAMPAIGNS];
 byte campaignCount = 1;
 byte restartCount;
-byte changeCount;
-byte toggleCount;
-byte currentFlags[CAMPAIGNS + 1]; /* the provisional flag, stored like a replica's membership */
-byte previousFlags[CAMPAIGNS + 1];
 short committedLog;
 byte commitTerm; /* the term in which committedLog was reached */
 
-/*
- * By term and length, a lower bound of the commit length in an entry's header: that of the last
- * entry that began a suspension.
- */
-byte headerCommits[(CAMPAIGNS + 1) * (ENTRIES + 1)];
-#define HEADER_COMMIT(log) headerCommits[((log) & 3) * (ENTRIES + 1) + LENGTH(log)]
-
 /* The replica, campaign and entry counts of the current step; zero between steps. */
 byte i, c, k, knownLength;
-hidden byte j, count, excludedSet, isPermitted, isQuorum, isSubstitutedQuorum, hasVoter;
-hidden short bestLog, reportedLog, electableLog, prefixLog;
+hidden byte j, count;
+hidden short bestLog, reportedLog, prefixLog;
 
 #define R replicas[i]
 #define C campaigns[c]
 #define IS_OWNER (R.campaign == c + 1)
-#define MAY_APPEND (LENGTH(C.log) < (c == 0 -> FIRST_ENTRIES : ENTRIES))
+#define MAY_APPEND (LENGTH(C.log) < ENTRIES)
 
 c_decl {
   static size_t replicaSize;
@@ -140,82 +93,15 @@ inline countReplicas(condition) {
   }
 }
 
-#define IN_CURRENT(index, log) ((replicas[index].current[(log) & 3] >> LENGTH(log)) & 1)
-#define IN_PREVIOUS(index, log) ((replicas[index].previous[(log) & 3] >> LENGTH(log)) & 1)
-#define IS_EXCLUDED(index, log) (IN_CURRENT(index, log) | IN_PREVIOUS(index, log))
-#define HAS_FLAG(flags, log) ((flags[(log) & 3] >> LENGTH(log)) & 1)
-#define MAY_BE_PROVISIONAL(log) (HAS_FLAG(currentFlags, log) | HAS_FLAG(previousFlags, log))
-
-#if defined(BUG_SUBSTITUTE_ALWAYS)
-#define IS_PROVISIONAL(log) 1
-#elif defined(BUG_SUBSTITUTE_BEFORE_COMMIT)
-#define IS_PROVISIONAL(log) MAY_BE_PROVISIONAL(log)
-#else
-#define IS_PROVISIONAL(log) (HAS_FLAG(currentFlags, log) & HAS_FLAG(previousFlags, log))
-#endif
-
-#if defined(BUG_COUNT_SUSPENDED)
-#define IS_UNCOUNTED(log) 0
-#elif defined(BUG_RESUME_BEFORE_COMMIT)
-#define IS_UNCOUNTED(log) IN_CURRENT(j, log)
-#else
-#define IS_UNCOUNTED(log) IS_EXCLUDED(j, log)
-#endif
-
-#define IS_FLAG_CHANGING (HAS_FLAG(currentFlags, C.log) != HAS_FLAG(previousFlags, C.log))
-
-/* The replicas that the campaign's last entry, or the last of entries, excludes. */
-inline findExcludedSet(entries) {
-  excludedSet = 0;
-  for (j : 0 .. REPLICAS - 1) {
-    excludedSet = excludedSet | ((IS_UNCOUNTED(C.log) | IS_UNCOUNTED(entries)) << j)
-  }
-}
-
-inline checkQuorum(isMember) {
-  countReplicas(!((excludedSet >> j) & 1) && (isMember));
-  isQuorum = count >= MAJORITY
-}
-
-/* Checks for a majority that has every replica that is neither excluded nor declared lost. */
-inline checkSubstitutedQuorum(isMember) {
-  findExcludedSet(C.log);
-  countReplicas(replicas[j].campaign == c + 1 && replicas[j].declaration == DECLARER);
-  isPermitted = count > 0 && IS_PROVISIONAL(C.log);
-  countReplicas(!(isMember) && !((excludedSet >> j) & 1) && replicas[j].declaration != LOST);
-  isPermitted = isPermitted && count == 0;
-  countReplicas(isMember);
-  isSubstitutedQuorum = isPermitted && count >= MAJORITY
-}
-
-inline clearDeclarations() {
-  isPermitted = R.declaration == DECLARER;
-  for (j : 0 .. REPLICAS - 1) {
-    replicas[j].declaration = (isPermitted -> 0 : replicas[j].declaration)
-  }
-}
-
-/*
- * The part of a replica's log that can be committed with its confirmation. If the log excludes the
- * replica, that is the part that it knows to be committed: by the header, or up to knownLength.
- */
+/* A candidate or a leader reports its whole log, including what it has not written yet. */
 inline findReportedLog(index) {
   reportedLog = replicas[index].log;
-  if
 #ifndef BUG_LEADER_REPORTS_DURABLE
+  if
   :: replicas[index].campaign > 0 -> reportedLog = campaigns[replicas[index].campaign - 1].log
-#endif
-  :: replicas[index].campaign == 0 && IS_EXCLUDED(index, reportedLog) ->
-    count = HEADER_COMMIT(reportedLog);
-    do
-    :: LENGTH(reportedLog) > count &&
-       (LENGTH(reportedLog) > knownLength || !IS_PREFIX(reportedLog, committedLog)) ->
-      reportedLog = reportedLog >> 2
-    :: else -> break
-    od
   :: else
-  fi;
-  count = 0
+  fi
+#endif
 }
 
 inline clearCounts(campaignIndex) {
@@ -246,17 +132,8 @@ inline observeTerm(otherTerm) {
 }
 
 inline appendEntry() {
-  prefixLog = C.log;
   C.log = C.log * 4 + C.term;
-  HEADER_COMMIT(C.log) = HEADER_COMMIT(prefixLog);
-  currentFlags[C.term] = currentFlags[C.term] | (HAS_FLAG(currentFlags, prefixLog) << LENGTH(C.log));
-  previousFlags[C.term] =
-    previousFlags[C.term] | (HAS_FLAG(previousFlags, prefixLog) << LENGTH(C.log));
   for (j : 0 .. REPLICAS - 1) {
-    replicas[j].current[C.term] =
-      replicas[j].current[C.term] | (IN_CURRENT(j, prefixLog) << LENGTH(C.log));
-    replicas[j].previous[C.term] =
-      replicas[j].previous[C.term] | (IN_PREVIOUS(j, prefixLog) << LENGTH(C.log));
     if
     :: replicas[j].campaign == c + 1 && !WRITE_DELAY ->
       replicas[j].log = C.log; replicas[j].counted[c] = LENGTH(C.log)
@@ -279,21 +156,11 @@ inline finishStep() {
 
 /* Raft. */
 
-#ifdef BUG_SUSPENDED_STANDS
-#define MAY_STAND 1
-#else
-#define MAY_STAND (!IS_EXCLUDED(i, R.log))
-#endif
-
 inline standForElection() {
-  if
-  :: MAY_STAND ->
-    endCampaign();
-    c = campaignCount; campaignCount++;
-    R.term++; R.isVoteSpent = 1; R.campaign = c + 1; R.counted[c] = 1;
-    C.term = R.term; C.log = R.log; C.isActive = 1; C.changeLength = LENGTH(C.log) + 1
-  :: else
-  fi
+  endCampaign();
+  c = campaignCount; campaignCount++;
+  R.term++; R.isVoteSpent = 1; R.campaign = c + 1; R.counted[c] = 1;
+  C.term = R.term; C.log = R.log; C.isActive = 1
 }
 
 #ifdef BUG_VOTE_BELOW_FLOOR
@@ -313,10 +180,9 @@ inline handleVoteRequest() {
 }
 
 inline winElection() {
-  checkSubstitutedQuorum(replicas[j].counted[c]);
-  checkQuorum(replicas[j].counted[c]);
+  countReplicas(replicas[j].counted[c]);
   if
-  :: isQuorum || isSubstitutedQuorum ->
+  :: count >= MAJORITY ->
     for (j : 0 .. CAMPAIGNS - 1) {
       assert(!(campaigns[j].hasWon && campaigns[j].term == C.term))
     }
@@ -331,7 +197,6 @@ inline winElection() {
 inline handleAppend() {
   observeTerm(C.term);
   endCampaign();
-  clearDeclarations();
   R.isVoteSpent = 1;
   do
   :: !IS_PREFIX(R.log, C.log) -> R.log = R.log >> 2
@@ -371,20 +236,10 @@ inline writeOwnEntries() {
 }
 
 inline commitEntries() {
-#ifdef BUG_COUNT_BEFORE_RESUMPTION
-  prefixLog = C.log;
-#else
-  prefixLog = PREFIX(C.log, k);
-#endif
-  findExcludedSet(prefixLog);
-  checkQuorum(replicas[j].counted[c] >= k);
+  countReplicas(replicas[j].counted[c] >= k);
   if
-  :: (PREFIX(C.log, k) & 3) == C.term && isQuorum ->
+  :: (PREFIX(C.log, k) & 3) == C.term && count >= MAJORITY ->
     C.commitLength = k;
-#if DECLARE_LOST && !defined(BUG_ADMIT_AT_MARKER)
-    C.firstCommitLength = (C.firstCommitLength > 0 -> C.firstCommitLength : k);
-#endif
-    clearDeclarations();
     assert(IS_PREFIX(committedLog, PREFIX(C.log, k)) || IS_PREFIX(PREFIX(C.log, k), committedLog));
     for (j : 0 .. CAMPAIGNS - 1) {
       assert(!campaigns[j].hasWon || campaigns[j].term < C.term ||
@@ -398,74 +253,7 @@ inline commitEntries() {
   fi
 }
 
-/*
- * Appends the next entry that suspends or resumes the replica; the previous one is committed.
- * Before a suspension, a majority of the others must have confirmed every commit.
- */
-inline changeSuspension() {
-  findExcludedSet(C.log);
-  excludedSet = excludedSet | (1 << i);
-  checkQuorum(j != i && replicas[j].counted[c] >= C.commitLength);
-#ifdef BUG_SUSPEND_NEEDED_REPLICA
-  isQuorum = 1;
-#endif
-  countReplicas(IN_CURRENT(j, C.log) != IN_PREVIOUS(j, C.log));
-  isPermitted = count == 0 && !IS_FLAG_CHANGING && !IS_OWNER && (IN_CURRENT(i, C.log) || isQuorum);
-  countReplicas(IN_CURRENT(j, C.log) || j == i);
-  if
-  :: IN_CURRENT(i, C.log) != IN_PREVIOUS(i, C.log) ->
-    appendEntry();
-    C.changeLength = LENGTH(C.log);
-    R.previous[C.term] = R.previous[C.term] ^ (1 << LENGTH(C.log))
-  :: isPermitted && count < MAJORITY && changeCount < CHANGES ->
-    changeCount++;
-    appendEntry();
-    C.changeLength = LENGTH(C.log);
-    R.current[C.term] = R.current[C.term] ^ (1 << LENGTH(C.log));
-    HEADER_COMMIT(C.log) = (IN_CURRENT(i, C.log) -> C.commitLength : HEADER_COMMIT(C.log))
-  :: else
-  fi
-}
-
-/* Completes a change or begins a resumption, once a substituted quorum has the previous entry. */
-inline resumeSubstitute() {
-  checkSubstitutedQuorum(replicas[j].counted[c] >= C.changeLength);
-  if
-  :: isSubstitutedQuorum && IS_EXCLUDED(i, C.log) -> changeSuspension()
-  :: else
-  fi
-}
-
-inline toggleProvisional() {
-  countReplicas(IN_CURRENT(j, C.log) != IN_PREVIOUS(j, C.log));
-  if
-  :: IS_FLAG_CHANGING ->
-    appendEntry();
-    C.changeLength = LENGTH(C.log);
-    previousFlags[C.term] = previousFlags[C.term] ^ (1 << LENGTH(C.log))
-  :: !IS_FLAG_CHANGING && count == 0 && toggleCount < TOGGLES ->
-    toggleCount++;
-    appendEntry();
-    C.changeLength = LENGTH(C.log);
-    currentFlags[C.term] = currentFlags[C.term] ^ (1 << LENGTH(C.log))
-  :: else
-  fi
-}
-
 /* Faults. */
-
-/* The operator tells the replica that the process of replica k has ended. */
-inline declareLost() {
-  countReplicas(replicas[j].declaration == DECLARER && j != i);
-  if
-  :: count == 0 && k != i && replicas[k].gate == CLOSED ->
-    R.declaration = DECLARER; replicas[k].declaration = LOST;
-    for (j : 0 .. CAMPAIGNS - 1) {
-      replicas[k].admission[j] = 0
-    }
-  :: else
-  fi
-}
 
 inline restartReplica() {
   endCampaign();
@@ -510,98 +298,37 @@ inline hearIncarnation() {
 #endif
 
 inline admitReplica() {
-  R.gate = ADMITTED; R.floor = C.term * 8 + MAX(R.admission[c], C.firstCommitLength);
+  R.gate = ADMITTED; R.floor = C.term * 8 + R.admission[c];
   clearAdmissions();
   observeTerm(C.term);
   R.isVoteSpent = 1
 }
 
-/* The second rule: all replicas report their terms and logs, except those in the bit set k. */
+/* The second rule: all replicas report their terms and logs. */
 
-#define IS_REPORTING (!((k >> j) & 1))
-
-#if defined(BUG_SKIP_ONE_REPORT)
-#define MAY_SKIP (k == 1 << j)
-#elif defined(BUG_SKIP_BEFORE_COMMIT)
-#define MAY_SKIP IN_CURRENT(j, bestLog)
-#elif defined(BUG_SKIP_AFTER_RESUME)
-#define MAY_SKIP IN_PREVIOUS(j, bestLog)
-#elif defined(BUG_SKIP_BY_OWN_LOG)
-#define MAY_SKIP (IN_CURRENT(j, R.log) && IN_PREVIOUS(j, R.log))
+#ifdef BUG_SKIP_ONE_REPORT
+#define IS_REPORTING (j == i || j != k)
 #else
-#define MAY_SKIP (IN_CURRENT(j, bestLog) && IN_PREVIOUS(j, bestLog))
+#define IS_REPORTING 1
 #endif
-
-#ifdef BUG_IGNORE_SUSPENDED_LOG
-#define IS_COMPARED (IS_REPORTING && !IS_EXCLUDED(j, replicas[j].log))
-#else
-#define IS_COMPARED IS_REPORTING
-#endif
-
-#ifdef BUG_SKIP_WITHOUT_VOTER
-#define IS_SUSPENSION_TRUSTED 1
-#else
-#define IS_SUSPENSION_TRUSTED (hasVoter || !MAY_BE_PROVISIONAL(bestLog))
-#endif
-
-#define IS_MISSING (!IS_REPORTING && !(j != i && MAY_SKIP && IS_SUSPENSION_TRUSTED))
-
-/* A replica that holds a declaration was running before the lost one started again. */
-#define MAY_BE_LOST \
-  (DECLARE_LOST && j != i && replicas[j].gate == CLOSED && \
-   !(replicas[j].declaration == DECLARER && R.declaration == LOST))
 
 inline collectReports() {
-  bestLog = 0; electableLog = 0;
+  bestLog = 0;
   for (j : 0 .. REPLICAS - 1) {
     findReportedLog(j);
-    bestLog = (IS_COMPARED && VERSION(reportedLog) > VERSION(bestLog) -> reportedLog : bestLog);
     if
-    :: IS_REPORTING && !IS_EXCLUDED(j, replicas[j].log) &&
-       VERSION(reportedLog) > VERSION(electableLog) -> electableLog = reportedLog
+    :: IS_REPORTING ->
+      bestLog = (VERSION(reportedLog) > VERSION(bestLog) -> reportedLog : bestLog);
+      R.term = MAX(R.term, replicas[j].term)
     :: else
     fi
   }
-  countReplicas(IS_REPORTING && replicas[j].gate == OPEN && !IS_EXCLUDED(j, bestLog));
-  hasVoter = count > 0;
-  countReplicas(IS_MISSING && !MAY_BE_LOST);
-  isPermitted = count == 0;
-  countReplicas(IS_MISSING || replicas[j].isDamaged);
-  isPermitted = isPermitted && count < MAJORITY;
-  if
-  :: isPermitted ->
-    assert(VERSION(bestLog) >= VERSION(committedLog));
-#ifndef SAFETY_ONLY
-    assert(VERSION(electableLog) >= VERSION(bestLog));
-#endif
-    R.gate = RESTRICTED; R.floor = VERSION(bestLog);
-    for (j : 0 .. REPLICAS - 1) {
-      if
-      :: IS_REPORTING ->
-#ifndef BUG_KEEP_DECLARATION
-        R.declaration = (j != i && replicas[j].declaration == DECLARER -> 0 : R.declaration);
-#endif
-        R.term = MAX(R.term, replicas[j].term)
-      :: else
-      fi
-    }
+  assert(VERSION(bestLog) >= VERSION(committedLog));
+  R.gate = RESTRICTED; R.floor = VERSION(bestLog);
 #ifndef BUG_VOTE_NOT_SPENT
-    R.isVoteSpent = 1;
+  R.isVoteSpent = 1;
 #endif
-    clearAdmissions()
-  :: else
-  fi
-}
-
-inline selectSkippedReplica() {
-  if
-  :: skip
-  :: k = k | 1
-  :: k = k | 2
-  :: k = k | 4
-  :: REPLICAS > 3 -> k = k | 8
-  :: REPLICAS > 4 -> k = k | 16
-  fi
+  clearAdmissions()
 }
 
 inline selectReplica() {
@@ -639,11 +366,8 @@ inline selectCount(target, maximum) {
 init {
   d_step {
     C.term = 1; C.isActive = 1; C.hasWon = 1; R.campaign = 1;
-    currentFlags[0] = PROVISIONAL; previousFlags[0] = PROVISIONAL;
     for (j : 0 .. REPLICAS - 1) {
-      replicas[j].term = 1; replicas[j].isVoteSpent = 1;
-      replicas[j].current[0] = (j >= REPLICAS - SUSPENDED);
-      replicas[j].previous[0] = replicas[j].current[0]
+      replicas[j].term = 1; replicas[j].isVoteSpent = 1
     }
     finishStep()
   }
@@ -653,21 +377,9 @@ init {
       if
       :: STEP(R.gate == OPEN && campaignCount < CAMPAIGNS, standForElection())
       :: STEP(restartCount < RESTARTS, restartReplica())
-#if DECLARE_LOST
-      :: selectCount(k, REPLICAS - 1); STEP(true, declareLost())
-#endif
       :: R.gate != OPEN ->
-#if SUSPENDED + CHANGES > 0
-        selectCount(knownLength, LENGTH(committedLog));
-#endif
-#if SUSPENDED + CHANGES + DECLARE_LOST > 0 || defined(BUG_SKIP_ONE_REPORT)
-        selectSkippedReplica();
-#endif
-#if SUSPENDED + CHANGES > 1 && REPLICAS > 3
-        selectSkippedReplica();
-#endif
-#if DECLARE_LOST && REPLICAS > 3
-        selectSkippedReplica();
+#ifdef BUG_SKIP_ONE_REPORT
+        selectCount(k, REPLICAS - 1);
 #endif
         STEP(true, collectReports())
       :: selectCampaign();
@@ -675,16 +387,6 @@ init {
         :: STEP(!C.hasWon && R.gate != CLOSED && C.term >= R.term, handleVoteRequest())
         :: STEP(!C.hasWon && IS_OWNER, winElection())
         :: STEP(C.hasWon && IS_OWNER && MAY_APPEND, appendEntry())
-        :: STEP(C.hasWon && C.isActive && CHANGES > 0 && C.commitLength >= C.changeLength &&
-                MAY_APPEND, changeSuspension())
-#if DECLARE_LOST
-        :: STEP(C.hasWon && C.isActive && MAY_APPEND &&
-                (C.log & 3) == C.term, resumeSubstitute())
-#endif
-#if TOGGLES
-        :: STEP(C.hasWon && IS_OWNER && C.commitLength >= C.changeLength &&
-                MAY_APPEND, toggleProvisional())
-#endif
         :: STEP(C.hasWon && C.isActive && R.gate == CLOSED && R.admission[c] == 0 &&
                 MAY_APPEND, hearIncarnation())
         :: STEP(R.gate == CLOSED && R.admission[c] > 0 && IS_MARKER_COMMITTED, admitReplica())
