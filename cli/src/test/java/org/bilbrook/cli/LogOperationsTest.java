@@ -102,7 +102,7 @@ class LogOperationsTest {
     List<LocalNode> destroyed = replicas.stream().filter(node -> !node.equals(survivor)).toList();
     var settings = GatewaySettings.create(credentials, 1).withLogonTimeout(Polling.TIMEOUT);
     try (var gateway = GatewayClient.connect(settings, new NoOutcomes())) {
-      // Both fail at once; otherwise the first is suspended, and no recovery is needed.
+      // Both fail at once; otherwise the first is demoted, and no recovery is needed.
       destroyed.forEach(LocalNode::sendKill);
       destroyed.forEach(LogOperationsTest::wipeDisk);
       for (LocalNode replica : destroyed) {

@@ -70,7 +70,7 @@ class DemotionSafetyTest {
 
   @ParameterizedTest
   @EnumSource(names = {"EMPTY", "OLD"})
-  void fiveReplicasWaitForReplicaThatOnlyStaleLogsSuspend(DiskState diskState) {
+  void fiveReplicasWaitForReplicaThatOnlyStaleLogsDemote(DiskState diskState) {
     startReplicas(5);
     SimulatedReplica stale = followers.get(1);
     SimulatedReplica demoted = followers.get(2);

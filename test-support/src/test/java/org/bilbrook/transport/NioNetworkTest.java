@@ -339,30 +339,6 @@ class NioNetworkTest {
   }
 
   @Test
-  void tcpConnectTimeoutSparesHandshakeThatWaitsAtBusyListener() {
-    var steps = new ArrayDeque<Runnable>();
-    replaceNetwork(
-        new NetworkExecutors(Runnable::run, steps::add, NetworkExecutors.SHARED.resolver()));
-    Listener listener = network.listen(ANY_PORT, SERVER, connection -> server);
-    var link = new ReconnectingLink(network, listener.getLocalAddress(), CLIENT, client);
-    long timeoutNs = TimeUnit.MILLISECONDS.toNanos(100);
-    link.setTcpConnectTimeoutNs(timeoutNs);
-    link.doWork();
-    waitUntil(() -> !steps.isEmpty());
-
-    steps.remove().run();
-    waitUntil(() -> !steps.isEmpty());
-
-    for (int checkCount = 0; checkCount < 20; checkCount++) {
-      clock.advance(timeoutNs);
-      link.doWork();
-      network.poll();
-    }
-
-    assertEquals(0, link.getFailureCount());
-  }
-
-  @Test
   void floodFromOneAddressDoesNotPrecedeHandshakeOfAnother() throws IOException {
     int floodCount = 64;
     var steps = new ArrayDeque<Runnable>();

@@ -2,7 +2,6 @@ package org.bilbrook.transport;
 
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
@@ -31,19 +30,16 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   private final ConnectionHandler handler;
   private final TimeoutClock timeoutClock;
   private final ConnectionHandler eventForwarder = new EventForwarder();
-  private InetSocketAddress configuredAddress;
+  private final InetSocketAddress configuredAddress;
 
   /** The target of the latest attempt. */
   private InetSocketAddress address;
 
-  private Security security;
+  private final Security security;
   private long minRetryDelayNs = DEFAULT_MIN_RETRY_DELAY_NS;
   private long maxRetryDelayNs = DEFAULT_MAX_RETRY_DELAY_NS;
-  private long maxHandshakeBackoffNs = MAX_HANDSHAKE_BACKOFF_NS;
   private long idleTimeoutNs = Long.MAX_VALUE;
   private long connectTimeoutNs = Long.MAX_VALUE;
-  private boolean isConnectTimeoutTcpOnly;
-  private Consumer<String> idleHandler = this::reconnect;
 
   private @Nullable Connection connection;
   private boolean isEstablished;
@@ -73,11 +69,6 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     this.idleTimeoutNs = idleTimeoutNs;
   }
 
-  /** Replaces the reconnection at the idle timeout. {@code handler} receives the reason. */
-  public void setIdleHandler(Consumer<String> handler) {
-    idleHandler = handler;
-  }
-
   /** Counts the idle timeout from now, for a request on a connection that was idle by design. */
   public void restartIdleTimer() {
     recordEvent(network.getClock().nanoTime());
@@ -93,34 +84,12 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   }
 
   /**
-   * Replaces the connect timeout by one for the TCP connect alone, which never doubles and is
-   * followed by no backoff. A host that returns is then found within {@code timeoutNs}, and a
-   * handshake at a busy server is not abandoned before the network's own timeout.
-   */
-  public void setTcpConnectTimeoutNs(long timeoutNs) {
-    connectTimeoutNs = timeoutNs;
-    isConnectTimeoutTcpOnly = true;
-  }
-
-  /**
    * Sets the range of the backoff; the default is 2 ms to 100 ms. Slow handshakes with a peer that
    * closes each connection at once extend it to up to 2 s.
    */
   public void setRetryDelayNs(long minRetryDelayNs, long maxRetryDelayNs) {
     this.minRetryDelayNs = minRetryDelayNs;
     this.maxRetryDelayNs = maxRetryDelayNs;
-  }
-
-  /** Limits later backoffs to {@code maxRetryDelayNs}, also after slow handshakes. */
-  public void disableHandshakeBackoff() {
-    maxHandshakeBackoffNs = 0;
-  }
-
-  /** Changes the target of later attempts, for failover. The current connection stays open. */
-  public void setEndpoint(InetSocketAddress address, Security security) {
-    configuredAddress = address;
-    this.address = address;
-    this.security = security;
   }
 
   /** Closes the current connection or attempt; the next attempt follows after the backoff. */
@@ -177,12 +146,11 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
       connection = network.connect(address, security, eventForwarder);
       return 1;
     }
-    long timeoutNs = isEstablished ? idleTimeoutNs : computeConnectTimeoutNs(connection);
+    long timeoutNs = isEstablished ? idleTimeoutNs : computeConnectTimeoutNs();
     if (!timeoutClock.checkExpiry(nowNs, timeoutNs) || connection.isClosed()) {
       return 0;
     }
-    Consumer<String> timeoutHandler = isEstablished ? idleHandler : this::reconnect;
-    timeoutHandler.accept(
+    reconnect(
         (isEstablished ? "no message from " : "no connection to ")
             + address
             + " for "
@@ -208,17 +176,14 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     reconnect("link closed");
   }
 
-  private long computeConnectTimeoutNs(Connection attempt) {
-    if (isConnectTimeoutTcpOnly) {
-      return attempt.isHandshaking() ? Long.MAX_VALUE : connectTimeoutNs;
-    }
+  private long computeConnectTimeoutNs() {
     return (long) Math.scalb((double) connectTimeoutNs, failureCount);
   }
 
   private long computeRejectionBackoffLimitNs() {
     return Math.max(
         maxRetryDelayNs,
-        Math.min(maxHandshakeBackoffNs, HANDSHAKE_BACKOFF_FACTOR * handshakeDurationNs));
+        Math.min(MAX_HANDSHAKE_BACKOFF_NS, HANDSHAKE_BACKOFF_FACTOR * handshakeDurationNs));
   }
 
   private void recordEvent(long timeNs) {
@@ -253,10 +218,6 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     @Override
     public void onClosed(Connection closed, String reason) {
       boolean wasEstablished = isEstablished;
-      boolean hasTimedOut =
-          !wasEstablished
-              && isConnectTimeoutTcpOnly
-              && timeoutClock.getElapsedNs() >= connectTimeoutNs;
       recordEvent(network.getClock().nanoTime());
       connection = null;
       isEstablished = false;
@@ -264,10 +225,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
       // A peer that accepts and then closes at once must not reset the backoff.
       long limitNs = wasEstablished ? computeRejectionBackoffLimitNs() : maxRetryDelayNs;
       boolean wasStable = wasEstablished && lastEventTimeNs - connectedTimeNs > limitNs;
-      retryDelayNs =
-          wasStable || hasTimedOut
-              ? 0
-              : Math.min(limitNs, Math.max(minRetryDelayNs, 2 * retryDelayNs));
+      retryDelayNs = wasStable ? 0 : Math.min(limitNs, Math.max(minRetryDelayNs, 2 * retryDelayNs));
       if (wasEstablished) {
         handler.onClosed(closed, reason);
       } else {

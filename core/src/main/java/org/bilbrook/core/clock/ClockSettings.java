@@ -27,10 +27,6 @@ public record ClockSettings(
   }
 
   /** Returns the widest causal bracket that can confirm the market offset. It enters bounds. */
-  long getMaxBracketNs() {
-    return computeMaxBracketNs(maxWindowNs);
-  }
-
   static long computeMaxBracketNs(long maxWindowNs) {
     return Math.min(maxWindowNs, MAX_BRACKET_NS);
   }

@@ -28,14 +28,6 @@ final class SampleWindow {
     nextIndex = (nextIndex + 1) % values.length;
   }
 
-  /** Adds {@code distance} to every value. */
-  void moveValues(double distance) {
-    for (int index = 0; index < size; index++) {
-      values[index] += distance;
-      sortedValues[index] += distance;
-    }
-  }
-
   /** Returns the value at the rank {@code share} of the size; {@code share} must be below 1. */
   double getQuantile(double share) {
     return sortedValues[(int) (share * size)];
