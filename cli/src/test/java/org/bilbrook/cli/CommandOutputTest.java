@@ -17,7 +17,6 @@ import org.bilbrook.local.LocalCluster;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.FirmSpec;
-import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -39,11 +38,7 @@ class CommandOutputTest {
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
-            LocalTopology.createDefault()
-                .withIngresses(1, 1)
-                .withRelays(1, 1)
-                .withSetting("ingress.silence_timeout", "\"10s\"")
-                .withSetting("sequencer.eviction_timeout", "\"10s\""));
+            TestTopologies.createWithLongTimeouts().withIngresses(1, 1).withRelays(1, 1));
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
   }
 

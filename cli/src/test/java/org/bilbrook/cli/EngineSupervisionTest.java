@@ -16,7 +16,6 @@ import org.bilbrook.local.LocalCluster;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.FirmSpec;
-import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,11 +28,9 @@ class EngineSupervisionTest {
   @Test
   void standbyReplacesOnlyAbsentPublisher() throws Exception {
     var topology =
-        LocalTopology.createDefault()
+        TestTopologies.createWithLongTimeouts()
             .withIngresses(1, 1)
             .withRelays(1, 1)
-            .withSetting("ingress.silence_timeout", "\"10s\"")
-            .withSetting("sequencer.eviction_timeout", "\"10s\"")
             .withSetting("sequencer.publisher_timeout", "\"2s\"");
     try (var cluster = LocalCluster.start(directory, topology)) {
       cluster.awaitReady(LocalCluster.START_TIMEOUT);

@@ -30,7 +30,6 @@ import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.FirmSpec;
-import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -50,19 +49,12 @@ class FeedClusterTest {
   private static Credentials participant;
   private static Path participantFile;
 
-  /** The timeouts are long, so that a busy test machine causes no refusal. */
   @BeforeAll
   static void startCluster() throws Exception {
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
-            LocalTopology.createDefault()
-                .withIngresses(1, 1)
-                .withRelays(1, 1)
-                .withSetting("clock.max_window", "\"1s\"")
-                .withSetting("ingress.slack", "\"200ms\"")
-                .withSetting("ingress.silence_timeout", "\"10s\"")
-                .withSetting("sequencer.eviction_timeout", "\"10s\""));
+            TestTopologies.createWithLongWindows().withIngresses(1, 1).withRelays(1, 1));
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
     participant = addFirm(FirmSpec.createParticipant("reader"));
     participantFile = Files.writeString(directory.resolve("reader"), participant.toFileText());

@@ -31,15 +31,11 @@ class ForwardingClusterTest {
   @Test
   void repairsTreeAfterAThirdOfEdgesAreKilled(@TempDir Path directory) throws Exception {
     LocalTopology topology =
-        LocalTopology.createDefault()
+        TestTopologies.createWithLongWindows()
             .withIngresses(1, 1)
             .withRelays(EDGE_COUNT, 2)
             .withSetting("release.edge_forwarding", "true")
-            .withSetting("release.spool_bytes", "\"16MiB\"")
-            .withSetting("clock.max_window", "\"1s\"")
-            .withSetting("ingress.slack", "\"200ms\"")
-            .withSetting("ingress.silence_timeout", "\"10s\"")
-            .withSetting("sequencer.eviction_timeout", "\"10s\"");
+            .withSetting("release.spool_bytes", "\"16MiB\"");
     List<FeedRecorder> recorders = new ArrayList<>();
     try (LocalCluster cluster = LocalCluster.start(directory, topology)) {
       cluster.awaitReady(LocalCluster.START_TIMEOUT);

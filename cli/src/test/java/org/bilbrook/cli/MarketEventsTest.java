@@ -22,7 +22,6 @@ import org.bilbrook.local.LocalCluster;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.FirmSpec;
-import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,14 +35,7 @@ class MarketEventsTest {
 
   @Test
   void announcesEachChangeOnceAndAcceptsCancelOfSuspendedFirm() throws Exception {
-    var topology =
-        LocalTopology.createDefault()
-            .withIngresses(1, 1)
-            .withRelays(1, 1)
-            .withSetting("clock.max_window", "\"1s\"")
-            .withSetting("ingress.slack", "\"200ms\"")
-            .withSetting("ingress.silence_timeout", "\"10s\"")
-            .withSetting("sequencer.eviction_timeout", "\"10s\"");
+    var topology = TestTopologies.createWithLongWindows().withIngresses(1, 1).withRelays(1, 1);
     try (var cluster = LocalCluster.start(directory.resolve("cluster"), topology)) {
       cluster.awaitReady(LocalCluster.START_TIMEOUT);
       String config = "--config=" + cluster.getConfig().getFile();

@@ -30,7 +30,6 @@ import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.FirmSpec;
-import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -62,17 +61,10 @@ class OrderEntryClusterTest {
     }
   }
 
-  /** The timeouts are long, so that a busy test machine causes no refusal. */
   @BeforeAll
   static void startCluster() throws IOException {
     cluster =
-        LocalCluster.start(
-            directory.resolve("cluster"),
-            LocalTopology.createDefault()
-                .withSetting("clock.max_window", "\"1s\"")
-                .withSetting("ingress.slack", "\"200ms\"")
-                .withSetting("ingress.silence_timeout", "\"10s\"")
-                .withSetting("sequencer.eviction_timeout", "\"10s\""));
+        LocalCluster.start(directory.resolve("cluster"), TestTopologies.createWithLongWindows());
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
   }
 

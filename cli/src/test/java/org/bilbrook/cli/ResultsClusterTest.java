@@ -22,7 +22,6 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayClient;
 import org.bilbrook.client.gateway.GatewayException;
 import org.bilbrook.local.LocalCluster;
-import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,13 +42,7 @@ class ResultsClusterTest {
     cluster =
         LocalCluster.start(
             directory.resolve("cluster"),
-            LocalTopology.createDefault()
-                .withIngresses(1, 1)
-                .withRelays(1, 1)
-                .withSetting("clock.max_window", "\"1s\"")
-                .withSetting("ingress.slack", "\"200ms\"")
-                .withSetting("ingress.silence_timeout", "\"10s\"")
-                .withSetting("sequencer.eviction_timeout", "\"10s\""));
+            TestTopologies.createWithLongWindows().withIngresses(1, 1).withRelays(1, 1));
     cluster.awaitReady(LocalCluster.START_TIMEOUT);
     runFirmCommand("add", "engine", "--roles", "publisher,participant");
     runFirmCommand("add", "acme");

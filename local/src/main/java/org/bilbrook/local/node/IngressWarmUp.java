@@ -26,11 +26,8 @@ import org.bilbrook.server.node.BatchDatagramReader;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
-import org.bilbrook.server.node.release.ImmediateDistributor;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.node.time.MarketClock;
-import org.bilbrook.server.replica.Sequencer;
-import org.bilbrook.server.replica.SequencerSettings;
 import org.bilbrook.server.replica.WarmUpLog;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
@@ -149,17 +146,7 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
   }
 
   private InetSocketAddress startSequencer(Network network) {
-    var sequencer =
-        new Sequencer(
-            new Sequencer.Services(
-                SequencerSettings.DEFAULTS,
-                new WarmUpLog(),
-                new ImmediateDistributor(),
-                marketClock,
-                clock,
-                _ -> {},
-                Runnable::run,
-                random));
+    var sequencer = WarmUpLog.createSequencer(marketClock, clock, random);
     agents.add(sequencer);
     return network
         .listen(LOOPBACK_ADDRESS, Security.forMutualServer(material), sequencer::acceptSource)

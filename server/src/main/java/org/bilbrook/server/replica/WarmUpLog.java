@@ -1,11 +1,15 @@
 package org.bilbrook.server.replica;
 
+import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.NanoClock;
 import org.bilbrook.log.LogListener;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.server.node.release.ImmediateDistributor;
+import org.bilbrook.server.node.time.MarketClock;
 
 /** The log of a warm-up: leads one term, commits at the next poll and stores nothing. */
 public final class WarmUpLog implements ReplicatedLog {
@@ -16,6 +20,21 @@ public final class WarmUpLog implements ReplicatedLog {
   private int entryLength;
   private long commitIndex;
   private boolean isLeading;
+
+  /** Returns a sequencer on such a log, which releases each batch at once and builds no model. */
+  public static Sequencer createSequencer(
+      MarketClock marketClock, NanoClock monotonicClock, RandomGenerator random) {
+    return new Sequencer(
+        new Sequencer.Services(
+            SequencerSettings.DEFAULTS,
+            new WarmUpLog(),
+            new ImmediateDistributor(),
+            marketClock,
+            monotonicClock,
+            _ -> {},
+            Runnable::run,
+            random));
+  }
 
   @Override
   public boolean append(long term, DirectBuffer buffer, int offset, int length) {

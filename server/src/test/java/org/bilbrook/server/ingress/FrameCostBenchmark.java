@@ -24,11 +24,9 @@ import org.bilbrook.server.node.BatchDatagramReader;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
-import org.bilbrook.server.node.release.ImmediateDistributor;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.Sequencer;
-import org.bilbrook.server.replica.SequencerSettings;
 import org.bilbrook.server.replica.WarmUpLog;
 import org.bilbrook.transport.ForwardingNetwork;
 import org.bilbrook.transport.Network;
@@ -73,17 +71,7 @@ public final class FrameCostBenchmark {
     gatewayCore = new VirtualCore(this::runGateways, gatewayCoreCount);
     TlsMaterial material = new TestCertificates().createMaterial("node");
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    sequencer =
-        new Sequencer(
-            new Sequencer.Services(
-                SequencerSettings.DEFAULTS,
-                new WarmUpLog(),
-                new ImmediateDistributor(),
-                marketClock,
-                clock,
-                _ -> {},
-                Runnable::run,
-                random));
+    sequencer = WarmUpLog.createSequencer(marketClock, clock, random);
     InetSocketAddress leaderAddress =
         leaderNetwork
             .listen(anyPort, Security.forServer(material), sequencer::acceptSource)

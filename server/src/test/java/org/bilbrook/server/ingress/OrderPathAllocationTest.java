@@ -21,11 +21,9 @@ import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
-import org.bilbrook.server.node.release.ImmediateDistributor;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.Sequencer;
-import org.bilbrook.server.replica.SequencerSettings;
 import org.bilbrook.server.replica.WarmUpLog;
 import org.bilbrook.transport.MemoryNetwork;
 import org.bilbrook.transport.Security;
@@ -57,17 +55,7 @@ class OrderPathAllocationTest implements GatewayListener, ClockSource {
   @BeforeEach
   void startMarket() {
     var random = new SplittableRandom(1);
-    sequencer =
-        new Sequencer(
-            new Sequencer.Services(
-                SequencerSettings.DEFAULTS,
-                new WarmUpLog(),
-                new ImmediateDistributor(),
-                marketClock,
-                clock,
-                _ -> {},
-                Runnable::run,
-                random));
+    sequencer = WarmUpLog.createSequencer(marketClock, clock, random);
     network.listen(LEADER_ADDRESS, Security.PLAIN, sequencer::acceptSource);
     var registry =
         new FirmRegistry(

@@ -12,14 +12,10 @@ import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.node.admin.RegistryHolder;
 import org.bilbrook.server.node.admin.RegistryPublisher;
-import org.bilbrook.server.node.admin.RegistrySubscriber;
+import org.bilbrook.server.node.admin.SubscriberFixture;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.topology.LiveTopology;
-import org.bilbrook.server.node.witness.WitnessStore;
-import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
@@ -41,21 +37,11 @@ class RegistryEpochTest {
 
   @BeforeEach
   void startSubscriber(@TempDir Path directory) throws IOException {
-    ClusterConfig cluster;
-    try (var ports = new PortAllocator()) {
-      cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
-    }
+    ClusterConfig cluster = SubscriberFixture.createCluster(directory);
     replicas = cluster.getNodes(NodeRole.REPLICA);
     simulation.setTickNs(1_000_000);
-    SimulatedNetwork network = simulation.createNetwork("ingress-1");
-    network.addAgent(
-        new RegistrySubscriber(
-            network,
-            new LiveTopology(cluster),
-            _ -> Security.PLAIN,
-            holder,
-            new WitnessStore(),
-            () -> utcTimeMs));
+    SubscriberFixture.startSubscriber(
+        simulation.createNetwork("ingress-1"), cluster, holder, () -> utcTimeMs);
   }
 
   @Test

@@ -11,13 +11,8 @@ import java.util.List;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.topology.LiveTopology;
-import org.bilbrook.server.node.witness.WitnessStore;
-import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.Security;
-import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,10 +29,7 @@ class LostCommitRegistryTest {
 
   @BeforeEach
   void reportLoss(@TempDir Path directory) throws IOException {
-    ClusterConfig cluster;
-    try (var ports = new PortAllocator()) {
-      cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
-    }
+    ClusterConfig cluster = SubscriberFixture.createCluster(directory);
     List<NodeConfig> replicas = cluster.getNodes(NodeRole.REPLICA);
     for (NodeConfig replica : replicas) {
       simulation
@@ -47,15 +39,8 @@ class LostCommitRegistryTest {
               Security.PLAIN,
               _ -> (connection, _, _, _, _) -> subscriptions.add(connection));
     }
-    SimulatedNetwork network = simulation.createNetwork("relay-1");
-    network.addAgent(
-        new RegistrySubscriber(
-            network,
-            new LiveTopology(cluster),
-            _ -> Security.PLAIN,
-            holder,
-            new WitnessStore(),
-            () -> 1));
+    SubscriberFixture.startSubscriber(
+        simulation.createNetwork("relay-1"), cluster, holder, () -> 1);
     simulation.runFor(200_000_000);
     sendUpdate(1, 1);
     sendHeartbeat(0, 1, true);

@@ -9,12 +9,7 @@ import java.util.List;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.topology.LiveTopology;
-import org.bilbrook.server.node.witness.WitnessStore;
-import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.Security;
-import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,22 +17,12 @@ import org.junit.jupiter.api.io.TempDir;
 class StaleRegistryTest {
   @Test
   void isStaleUntilMajorityOfReplicasIsReachable(@TempDir Path directory) throws IOException {
-    ClusterConfig cluster;
-    try (var ports = new PortAllocator()) {
-      cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
-    }
+    ClusterConfig cluster = SubscriberFixture.createCluster(directory);
     List<NodeConfig> replicas = cluster.getNodes(NodeRole.REPLICA);
     var simulation = new Simulation(1);
     var holder = new RegistryHolder();
-    SimulatedNetwork network = simulation.createNetwork("relay-1");
-    network.addAgent(
-        new RegistrySubscriber(
-            network,
-            new LiveTopology(cluster),
-            _ -> Security.PLAIN,
-            holder,
-            new WitnessStore(),
-            () -> 1));
+    SubscriberFixture.startSubscriber(
+        simulation.createNetwork("relay-1"), cluster, holder, () -> 1);
     simulation.runFor(200_000_000);
 
     for (NodeConfig replica : replicas.subList(0, 2)) {
