@@ -49,3 +49,8 @@ Nothing was lost, moved or duplicated, and the promises about time were not judg
 
 **Where does the time go at full size, and does polling cause the slow edges' steal time?** An edge's host polls on up to seven of its eight cores. Only separate hosts have the tunnels and the hypervisor's limits,
 and only all 77 edges have the tree's depth. Half of the edges block instead of polling in one run, and the halves swap in the next. The prototype runs on the same hosts, as the limit.
+
+## Fourth question
+
+**What delays the leader: its tunnel, TCP's congestion control, or a thread?** And what does each change save on an edge? The leader's load does not depend on the audience,
+so 25 hosts answer it: the 14 of the order path, and 11 edges with 13 participants each.
