@@ -83,3 +83,23 @@ million a second, so the early profiles overstated every cost.
 **What remains.** About a fifth of the thread is bulk copies, decryption and checksums, and a tenth waits
 for the helper. Ten million a second would need the sockets on a second thread, and 1.6 GB/s for three
 replicas, which is about all that one virtual disk takes.
+
+## On hosts with steal time
+
+**Problem.** In [the full job](full-job.md) the thread takes about 330 ns an order, two thirds of a core. A leader with 27 to 42% of steal time refused 35 to 46% of the orders,
+while megabytes of fragments waited in its sockets.
+
+A throwaway variant of `LeaderWarmUp` timed the whole thread without its sockets: 600 gateways with Zipf rates, batches of 3.5 ms, a node's JVM options, and a loaded machine.
+The shares are from one profile before and one after, in percent of the earlier total.
+
+| Change | Before | After |
+|---|---|---|
+| One range check for each short payload, instead of twelve | 7.9 | 3.1 |
+| A batch's gateway ids decoded in bulk, which followers do too | 7.6 | 2.4 |
+| Columns written 64 bits at a time | 5.4 | 3.9 |
+| Fields copied to locals in the loops; one scan of each run instead of two | No gain | Reverted |
+| All together, ns an order in four concurrent pairs | 272, 283, 294, 313 | 224, 263, 264, 265 |
+
+**What stands in the way.** No remaining method has 10%. The JVM's default trap limits would save another quarter (358 and 387 ns against 279 and 300), but the
+[first failure then invalidates the compiled code](peak-regression.md), and the limit cannot be set for one method. More inlining saved nothing, and Agrona's bounds checks cost 3%.
+Reading and decrypting on another thread would save a tenth, and is not built.

@@ -141,6 +141,21 @@ final class BatchSections {
     return gatewayIds.getValue(buffer, getSourceIndex(index)) & 0xffff;
   }
 
+  /** Copies the gateway id of each record. It overwrites {@code scratch}, of the same length. */
+  void copyGatewayIds(int[] ids, int[] scratch) {
+    int count = recordCount;
+    if (!hasSources) {
+      gatewayIds.copyValues(buffer, ids, count);
+    } else if (count > 0) {
+      int validCount = sourceCount;
+      gatewayIds.copyValues(buffer, scratch, validCount);
+      sourceIndexes.copyValues(buffer, ids, count);
+      for (int index = 0; index < count; index++) {
+        ids[index] = scratch[checkSourceIndex(index, ids[index], validCount)] & 0xffff;
+      }
+    }
+  }
+
   int getDeclaredBoundNs(int index) {
     return boundsNs.getValue(buffer, getSourceIndex(index));
   }
@@ -162,13 +177,21 @@ final class BatchSections {
     if (!hasSources) {
       return index;
     }
-    int sourceIndex = sourceIndexes.getValue(buffer, index);
+    return checkSourceIndex(index, sourceIndexes.getValue(buffer, index), sourceCount);
+  }
+
+  private static int checkSourceIndex(int index, int sourceIndex, int sourceCount) {
     if (sourceIndex < 0 || sourceIndex >= sourceCount) {
-      throw new FormatException(
-          "record %d has source index %d, but sourceCount is %d"
-              .formatted(index, sourceIndex, sourceCount));
+      throw createSourceIndexError(index, sourceIndex, sourceCount);
     }
     return sourceIndex;
+  }
+
+  private static FormatException createSourceIndexError(
+      int index, int sourceIndex, int sourceCount) {
+    return new FormatException(
+        "record %d has source index %d, but sourceCount is %d"
+            .formatted(index, sourceIndex, sourceCount));
   }
 
   private void startBatch(

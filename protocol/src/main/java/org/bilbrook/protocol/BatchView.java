@@ -210,6 +210,11 @@ public final class BatchView {
     return sections.getGatewayId(index);
   }
 
+  /** See {@link BatchSections#copyGatewayIds}. */
+  void copyGatewayIds(int[] ids, int[] scratch) {
+    sections.copyGatewayIds(ids, scratch);
+  }
+
   public int getPayloadLength(int index) {
     return sections.getPayloadLength(index);
   }

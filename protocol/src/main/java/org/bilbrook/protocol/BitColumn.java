@@ -17,6 +17,9 @@ import org.agrona.MutableDirectBuffer;
 final class BitColumn {
   static final int HEADER_LENGTH = 5;
 
+  /** Eight bytes hold this many bits from any position within the first. */
+  private static final int MAX_LOADED_BIT_COUNT = 57;
+
   private int offset;
   private int strideBits;
   private int width;
@@ -38,13 +41,14 @@ final class BitColumn {
     long bits = 0;
     int bitCount = 0;
     for (int i = 0; i < count; i++) {
-      bits |= Integer.toUnsignedLong(values[i] - min) << bitCount;
+      long value = Integer.toUnsignedLong(values[i] - min);
+      bits |= value << bitCount;
       bitCount += width;
-      if (bitCount >= Integer.SIZE) {
-        buffer.putInt(limit, (int) bits, LITTLE_ENDIAN);
-        limit += Integer.BYTES;
-        bits >>>= Integer.SIZE;
-        bitCount -= Integer.SIZE;
+      if (bitCount >= Long.SIZE) {
+        buffer.putLong(limit, bits, LITTLE_ENDIAN);
+        limit += Long.BYTES;
+        bitCount -= Long.SIZE;
+        bits = value >>> (width - bitCount);
       }
     }
     for (; bitCount > 0; bitCount -= Byte.SIZE) {
@@ -87,9 +91,27 @@ final class BitColumn {
    * end with the value, so the column may end the buffer but must not start it.
    */
   int getValue(DirectBuffer buffer, int index) {
-    int firstBit = index * strideBits;
-    int wordOffset = ((firstBit + width + Byte.SIZE - 1) >> 3) - Long.BYTES;
+    return base + ((int) loadBits(buffer, index * strideBits, width) & mask);
+  }
+
+  /** Copies the first {@code count} values, as many with each load as it holds. */
+  void copyValues(DirectBuffer buffer, int[] values, int count) {
+    int stride = strideBits;
+    int valueMask = mask;
+    int minValue = base;
+    int countPerLoad = 1 + (MAX_LOADED_BIT_COUNT - width) / Math.max(1, stride);
+    for (int index = 0; index < count; ) {
+      int endIndex = Math.min(count, index + countPerLoad);
+      long bits = loadBits(buffer, index * stride, (endIndex - index - 1) * stride + width);
+      for (; index < endIndex; index++, bits >>>= stride) {
+        values[index] = minValue + ((int) bits & valueMask);
+      }
+    }
+  }
+
+  private long loadBits(DirectBuffer buffer, int firstBit, int bitCount) {
+    int wordOffset = ((firstBit + bitCount + Byte.SIZE - 1) >> 3) - Long.BYTES;
     long word = buffer.getLong(offset + wordOffset, LITTLE_ENDIAN);
-    return base + ((int) (word >>> (firstBit - wordOffset * Byte.SIZE)) & mask);
+    return word >>> (firstBit - wordOffset * Byte.SIZE);
   }
 }

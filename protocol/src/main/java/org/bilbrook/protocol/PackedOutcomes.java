@@ -36,6 +36,8 @@ public final class PackedOutcomes {
   private final short[] firstIndexesByGateway = new short[Limits.MAX_GATEWAY_COUNT];
   private short[] nextIndexes = new short[0];
   private short[] blockIndexes = new short[0];
+  private int[] recordGatewayIds = new int[0];
+  private int[] sourceGatewayIds = new int[0];
 
   PackedOutcomes() {}
 
@@ -83,12 +85,18 @@ public final class PackedOutcomes {
     if (recordCount > nextIndexes.length) {
       nextIndexes = new short[2 * recordCount];
       blockIndexes = new short[2 * recordCount];
+      recordGatewayIds = new int[2 * recordCount];
+      sourceGatewayIds = new int[2 * recordCount];
     }
-    Arrays.fill(firstIndexesByGateway, NO_RECORD);
+    int[] gatewayIds = recordGatewayIds;
+    short[] firstIndexes = firstIndexesByGateway;
+    short[] links = nextIndexes;
+    batch.copyGatewayIds(gatewayIds, sourceGatewayIds);
+    Arrays.fill(firstIndexes, NO_RECORD);
     for (int index = recordCount - 1; index >= 0; index--) {
-      int gatewayId = batch.getGatewayId(index) & GATEWAY_ID_MASK;
-      nextIndexes[index] = firstIndexesByGateway[gatewayId];
-      firstIndexesByGateway[gatewayId] = (short) index;
+      int gatewayId = gatewayIds[index] & GATEWAY_ID_MASK;
+      links[index] = firstIndexes[gatewayId];
+      firstIndexes[gatewayId] = (short) index;
     }
   }
 

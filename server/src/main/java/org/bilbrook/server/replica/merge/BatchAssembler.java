@@ -1,13 +1,12 @@
 package org.bilbrook.server.replica.merge;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.UnsafeApi;
 import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.Limits;
@@ -26,8 +25,6 @@ final class BatchAssembler {
   private static final int SHORT_COPY_LENGTH = 48;
   private static final int RUNS_PER_PREFETCH = 32;
   private static final int MAX_PREFETCH_LENGTH = 2048;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
   private final PackedStamps stamps = new PackedStamps();
 
@@ -189,9 +186,16 @@ final class BatchAssembler {
       long location = payloadLocations[slots[batchIndex]];
       int sourceOffset = (int) (location >>> Integer.SIZE);
       int length = (int) location;
-      if (length <= SHORT_COPY_LENGTH && sourceOffset <= records.length - SHORT_COPY_LENGTH) {
+      // One range check replaces the twelve that a VarHandle would make.
+      int sourceSpace = records.length - SHORT_COPY_LENGTH - sourceOffset;
+      int targetSpace = target.length - SHORT_COPY_LENGTH - targetOffset;
+      if (((SHORT_COPY_LENGTH - length) | sourceOffset | sourceSpace | targetOffset | targetSpace)
+          >= 0) {
         for (int i = 0; i < SHORT_COPY_LENGTH; i += Long.BYTES) {
-          LONGS.set(target, targetOffset + i, (long) LONGS.get(records, sourceOffset + i));
+          UnsafeApi.putLongUnaligned(
+              target,
+              ARRAY_BASE_OFFSET + targetOffset + i,
+              UnsafeApi.getLongUnaligned(records, ARRAY_BASE_OFFSET + sourceOffset + i));
         }
       } else {
         System.arraycopy(records, sourceOffset, target, targetOffset, length);
