@@ -50,7 +50,32 @@ Nothing was lost, moved or duplicated, and the promises about time were not judg
 **Where does the time go at full size, and does polling cause the slow edges' steal time?** An edge's host polls on up to seven of its eight cores. Only separate hosts have the tunnels and the hypervisor's limits,
 and only all 77 edges have the tree's depth. Half of the edges block instead of polling in one run, and the halves swap in the next. The prototype runs on the same hosts, as the limit.
 
+[The time budget](time-budget.md) has the first run, on hosts of which the 14 fastest carried the order path. It acknowledged 99.9999%, with 12 tree changes and no disconnect.
+
+- **Blocking did not lower the steal time.** The odd hosts lost 1.8 cores when blocking and 2.2 when polling, and the even ones 1.4 and 1.2. The first run alone suggested that blocking is worse, but its hosts were the slower half.
+- **The second run collapsed.** It also had a spool of 512 MiB. All edges lacked the same batches, fetched them from the replicas and fell behind together. Beyond the spool, 1,000 readers shared three replicas, and were
+  still not live 45 s after the load. See [catch-up](catch-up.md).
+
 ## Fourth question
 
 **What delays the leader: its tunnel, TCP's congestion control, or a thread?** And what does each change save on an edge? The leader's load does not depend on the audience,
 so 25 hosts answer it: the 14 of the order path, and 11 edges with 13 participants each.
+
+Five runs in 10 minutes, on the same hosts in no chosen order:
+
+| Idle threads; congestion control | Leader's steal time | Acknowledged | Window p50 / p99, ms | Latency p50 at 90% of the participants; at the last |
+|---|---|---|---|---|
+| Poll; BBR | 8% | 99.7% | 50 / 184 | 123 ms; 8.0 s, on a host with 53% of steal time |
+| Poll; CUBIC | 12% | 99.3% | 79 / 250 | 132 ms; 146 ms |
+| Block; CUBIC | 2% | 92.7% | 99 / 283 | 4.0 s; 6.0 s |
+| Poll; CUBIC | 42% | 64.8% | 570 / 986 | 0.9 s; 2.2 s |
+| Block; CUBIC | 27% | 54.1% | 2,147 / 4,698 | 4.3 s; 4.3 s |
+
+- **The sequencer thread is the leader's limit, and not its link,** as the first runs had concluded. In the last two runs its sockets held 1.6 and 3.8 MB of unread fragments, while the host sent half as much as in the others.
+  Followers that emit stripes were therefore not built.
+- The hosts' steal time changed more from minute to minute than any setting did, so neither blocking nor CUBIC is shown to help, and both defaults stay. In the third run, an ingress and a gateway host lost 60%.
+
+## Fifth question
+
+**Does the market recover from a killed leader, ingress and forwarding edge between separate hosts, at the full rate?** On one machine, edges cannot forward this rate. The same 25 roles answer it, before a run at full size.
+The same hosts then give one edge's capacity for participants on other hosts.

@@ -1,0 +1,59 @@
+# Where the full job's time goes
+
+2 million orders a second from 600 gateways to 1,000 participants, on 91 virtual hosts of 8 cores. Traffic passes through tunnels that use the hosts' cores, and other tenants take CPU time
+(*steal*). [The full job](full-job.md) has the layout and every run. Times are p50 / p99 in milliseconds.
+
+## The limit
+
+| Step | Count | ms |
+|---|---|---|
+| Half a batch of 3.6 ms, and half a frame interval | | 2.8 |
+| Gateway to ingress to leader | Two hops of 1.25 ms, half the hosts' round trip | 2.5 |
+| Merge | 7,000 orders at 45 ns | 0.3 |
+| Commit | 450 KB out of the leader at 300 MB/s, a round trip, and an fsync of 0.5 ms | 4.5 |
+| Key through the tree; the stripes travel during the commit | Four hops | 5.0 |
+| Delivery | 13 copies of 130 KB at 0.34 ns a byte, on three threads | 0.2 |
+| **Hosts without steal** | | **15** |
+
+These hosts have a second, measured limit. A bare prototype of the tree alone, without orders, log or timed keys, ran on the same 77 edges a minute later. Half of them had a batch after
+22 / 108 ms, and 90% after 129 / 355 ms. The last rebuilt it after 443 / 794 ms, and one edge delivered nothing, after a decryption error in the prototype.
+
+## First table
+
+Commit 71219dd3, 20 measured seconds without faults, under a sampling profiler. Half of the edges blocked instead of polling. 99.9999% of the orders were acknowledged.
+
+| An order's true time until | p50 / p99 | Times the limit, p50 |
+|---|---|---|
+| Its acknowledgement | 200 / 1,090 | 13 |
+| 90% of the participants have it | 708 / 2,900 | 47 |
+| The last has it | 8,210 / 9,220 | 550 |
+
+| Phase | Half of the hosts | 90% | The last |
+|---|---|---|---|
+| Window: a slot's end until the leader has read it from the five ingresses | Not measured | Not measured | 44 / 679 |
+| Merge, on one host | | | 1.3 / 4.8 |
+| Commit, on two of three hosts | | | 24 / 352 |
+| Commit until the release time | | | 22 / 53 |
+| Release time until the delivery | 41 / 247 | 433 / 2,610 | 7,760 / 9,140 |
+
+The long tail, from 90% to the last, is nine tenths of the latency.
+
+Each row below is a host's 8 cores, in percent. The kernel's counters give steal and idle time, and profiles of 10 ms divide the rest. *Network* includes the tunnel. *Polling* and *idle* are waits for input.
+
+| Hosts | Computing | Network | Disk | Polling | Other kernel time | Steal | Idle |
+|---|---|---|---|---|---|---|---|
+| Gateways, 5 | 12 | 11 | 0 | 20 | 4 | 5 | 47 |
+| Ingresses, 5 | 10 | 10 | 0 | 17 | 9 | 5 | 51 |
+| Leader | 28 | 14 | 3 | 6 | 11 | 10 | 27 |
+| Followers, 2 | 12 | 8 | 5 | 7 | 10 | 6 | 50 |
+| The fastest 90% of the polling edges, 32 | 21 | 17 | 0 | 19 | 8 | 13 | 22 |
+| The other polling edges, 4 | 23 | 17 | 0 | 6 | 5 | 35 | 13 |
+| The fastest 90% of the blocking edges, 36 | 19 | 17 | 0 | 3 | 8 | 19 | 34 |
+| The other blocking edges, 5 | 21 | 15 | 1 | 2 | 0 | 47 | 14 |
+
+**Why the last were last.**
+
+- **Edges: slower hosts.** An edge with 13 participants needs about 3.5 cores. The three that were 4 to 8 s behind lost 50 to 55% to steal. Their children were moved, which does not help their own participants.
+- **The order path: one thread, and waiting for others.** The leader's sequencer thread computes for two thirds of a core, although its host is a quarter idle. The window also waits for the longest stall among ten hosts.
+
+**Chosen from it:** [less work for the sequencer thread](merge-layout.md#on-hosts-with-steal-time) and [a catch-up that spares the replicas](catch-up.md).
