@@ -57,6 +57,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [How segments are written](segment-writes.md)
 - [Every segment repeats its model and the firm registry](segment-context.md)
 - [Retention and export](retention.md)
+- [Retention as a logged decision](logged-retention.md)
 - [Recovering without hurting trading](recovery-load.md)
 - [Verifying and explaining a long history](audit.md)
 

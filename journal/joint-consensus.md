@@ -55,6 +55,6 @@ single-record changes.
 
 ## Limits
 
-- While a segment is lost on every replica, no learner becomes a voter, and no voter can be removed.
+- While a segment is lost on every replica and the loss is not accepted, no learner becomes a voter, and no voter can be removed.
 - A receipt's site is a hash of the replicas' addresses in the ingress's file. Two ingresses whose files differ there ignore the ended epochs in each other's receipts.
 - `log replace` and `log recover` count a spare as a replica, so they need three of four.

@@ -1,5 +1,7 @@
 # Retention and export
 
+[The log now decides](logged-retention.md) which segments the replicas must hold.
+
 ## Problem
 
 The peak rate writes 7.6 TB a day, so no disk holds the whole history. A deleted order can be neither

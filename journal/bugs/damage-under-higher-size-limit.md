@@ -1,4 +1,4 @@
-# A replica with a higher `retention_bytes` stays not ready after damage (open without an export)
+# A replica with a higher `retention_bytes` stays not ready after damage
 
 Found by an independent model tester of the operator's tools.
 
@@ -6,12 +6,9 @@ Found by an independent model tester of the operator's tools.
 
 **Cause.** No peer can repair the segment, and a replica abandons only its oldest one. Damage made the older segments expire only under `retention_age`.
 
-**Fix.** With an `export_directory`, they expire under `retention_bytes` too, and are exported first.
+**First fix.** With an `export_directory`, they expired under `retention_bytes` too, and were exported first. Without one, the same rule
+[deleted the only copies](missing-segment-deletes-older-ones.md), and with one, two damaged segments still stopped retention.
 
-**Cost.** Segments that the limit had room for move to the export.
+**Fix.** With [logged retention](../logged-retention.md), readiness needs no released segment. The replica's copy of the log restarts above the damage, and the older files stay until its limits expire them.
 
-**Open.** Without an export directory, the same rule would [delete the only copies](missing-segment-deletes-older-ones.md), so the replica waits.
-Copy the segment from a backup, or accept the loss by restarting the replica with a `retention_bytes` that the segment exceeds.
-Another model tester found that two such segments also stop retention with an export, until a restart: repair takes the highest, and only the oldest can be abandoned. No fix was tried.
-
-**Test.** `RetentionFaultTest.replicaWithHigherLimitIsReadyAfterDamage`. `replicaWithHigherLimitAndNoExportIsReadyAfterDamage` and `replicaWithHigherLimitIsReadyAfterLossOfTwoSegments` are expected to fail.
+**Test.** The three cases `RetentionFaultTest.replicaWithHigherLimit*`.

@@ -1,4 +1,4 @@
-# A replica that returned with a higher `retention_bytes` stayed not ready (open without an export)
+# A replica that returned with a higher `retention_bytes` stayed not ready
 
 Found by an independent model tester of the operator's tools.
 
@@ -10,9 +10,7 @@ Found by an independent model tester of the operator's tools.
 
 **Cost.** The replica deletes old segments that its new limit had room for. Its peers had deleted them already.
 
-**Open.** The fix first applied without an export directory too, where it [deleted the only copies](missing-segment-deletes-older-ones.md) of segments within the limit.
-Such a replica now waits. Start it with its previous limit, and raise that once it is ready.
+**Without an export.** The fix first applied there too, where it [deleted the only copies](missing-segment-deletes-older-ones.md) of segments within the limit.
+With [logged retention](../logged-retention.md), the backfill ends at the first retained segment, and the older ones stay on disk.
 
-**Limit.** If retention was turned off instead, nothing may be deleted, so the replica keeps those segments and stays not ready until it is replaced.
-
-**Test.** `RetentionFaultTest.replicaIsReadyAfterOutageInWhichItsSizeLimitWasRaised`. `replicaWithoutExportIsReadyAfterOutageInWhichItsSizeLimitWasRaised` is expected to fail.
+**Test.** `RetentionFaultTest.replicaIsReadyAfterOutageInWhichItsSizeLimitWasRaised` and `replicaWithoutExportIsReadyAfterOutageInWhichItsSizeLimitWasRaised`.

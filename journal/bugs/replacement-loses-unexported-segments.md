@@ -16,17 +16,14 @@ Retention now also continues once every peer has answered without that segment, 
 
 **Failed attempt.** Without that last condition, another model tester lost the intact segment below a damaged one: the new replicas had a lower limit, and `log replace` then let its holder go.
 
-**Open.** Retention and export still stop, and the replicas stay not ready, if a segment is unavailable while a replica is down, or after a forced recovery from a replica that was still backfilling.
-A replica cannot tell those cases from a peer that has the only copy of older segments, so it waits. The disks then fill until the segment is restored from a backup; by reading, removing `export_directory` also ends the wait.
-The tester showed both cases on real processes. `retentionPassesUnavailableSegmentWhileReplicaIsDown` is expected to fail.
-Another model tester showed the same stop with every replica running, after a forced recovery from a log with two damaged segments: its holder cannot export the lower one.
-`retentionPassesTwoSegmentsThatNoReplicaCanSupply` is expected to fail.
+**Two more stops.** Retention and export still stopped if a segment was unavailable while a replica was down, or after a forced recovery from a log with two damaged segments.
+[Logged retention](../logged-retention.md) replaced all of these rules. `retentionPassesUnavailableSegmentWhileReplicaIsDown` and `retentionPassesTwoSegmentsThatNoReplicaCanSupply` test both.
+The replicas still wait for an absent one if none of them has the segment at all, because that is how its only holder's outage looks.
 
 **Rejected.** A comparison of first segments in `log replace` would refuse whenever one replica's retention is ahead of another's.
 
 **Cost.** A new replica with an export directory needs room for all that its peers hold until its backfill has ended, whatever its own limit.
 
-**Limit.** By reading, a replica does not fetch the oldest segment of its only holder if that one answers before it has listed its segments, after a start or a snapshot.
 [An interrupted backfill](interrupted-backfill-loses-segments.md) had a fix of its own.
 
 **Test.** `RetentionTest.replacementOfEveryReplicaLosesNoUnexportedSegment` and `RetentionFaultTest.retentionPassesSegmentThatNoReplicaCanSupply` and `backfillWaitsWhilePeerHasUnexportedSegmentBelowDamage`.

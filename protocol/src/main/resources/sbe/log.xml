@@ -19,6 +19,16 @@
       <type name="inheritedTerm" primitiveType="int64"/>
       <type name="isCommitted" primitiveType="uint8"/>
     </composite>
+    <composite name="RetentionNumbers" description="Segment numbers; see RetentionReport">
+      <type name="expiredNumber" primitiveType="int64"/>
+      <type name="exportedNumber" primitiveType="int64"/>
+      <type name="releasedNumber" primitiveType="int64"/>
+      <type name="oldestNumber" primitiveType="int64"/>
+      <type name="firstCompleteNumber" primitiveType="int64"/>
+      <type name="firstIntactNumber" primitiveType="int64"/>
+      <type name="firstDamagedNumber" primitiveType="int64"/>
+      <type name="unavailableNumber" primitiveType="int64"/>
+    </composite>
     <composite name="OfferedLog" description="The source's log up to the end of its offer, and the only log to which the message applies">
       <type name="epochId" primitiveType="int64"/>
       <type name="sourceLastTerm" primitiveType="int64"/>
@@ -56,9 +66,7 @@
     <field name="flags" id="8" type="ReplicaFlags"/>
     <field name="epoch" id="9" type="EpochState"/>
     <field name="logId" id="10" type="int64"/>
-    <field name="firstUnexpiredSegment" id="12" type="int64" description="Lower segments are deleted, or too old by this host's clock"/>
-    <field name="retentionAgeNs" id="13" type="int64" description="0 for no limit"/>
-    <field name="firstSegmentWithinAge" id="14" type="int64" description="Lower segments, deleted ones included, are older than retentionAgeNs"/>
+    <field name="retention" id="12" type="RetentionNumbers"/>
     <field name="fenceEpochId" id="15" type="int64"/>
     <field name="fenceNumber" id="16" type="int64" description="The best log of that epoch has at least this configuration"/>
     <data name="configuration" id="17" type="bytes" description="That of the reported log, or else of the cluster file"/>
@@ -160,7 +168,5 @@
     <field name="segmentNumber" id="1" type="int64"/>
     <field name="chunkOffset" id="2" type="int32"/>
   </sbe:message>
-  <sbe:message name="ChunkReply" id="21" description="The bytes follow, to the end of the message; none if the segment is unavailable">
-    <field name="firstRetainedNumber" id="1" type="int64" description="Retention has deleted all lower segments"/>
-  </sbe:message>
+  <sbe:message name="ChunkReply" id="21" description="The bytes follow, to the end of the message; none if the segment is unavailable"/>
 </sbe:messageSchema>

@@ -8,11 +8,13 @@ import java.util.function.BiFunction;
 import org.bilbrook.audit.SequenceRange;
 import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.log.storage.LogCopier;
+import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.replica.log.LogNodeService;
 import org.bilbrook.server.replica.log.LogOperations;
+import org.bilbrook.server.replica.log.SegmentLoss;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -84,6 +86,30 @@ final class LogCommand {
                   ? "Recovered; " + operations.forceRecovery() + " leads."
                   : "Nothing was changed. Stop every ingress and relay, then repeat this with"
                       + " --accept-data-loss.");
+    }
+  }
+
+  @Command(
+      name = "accept-loss",
+      description = "Start the history after a segment that no replica has undamaged.")
+  void acceptLoss(
+      @Mixin ClusterOptions clusterOptions,
+      @Parameters(
+              paramLabel = "SEGMENT",
+              arity = "0..1",
+              defaultValue = "",
+              description = "The file name. Without it, the command only shows what is lost.")
+          String segmentName)
+      throws IOException {
+    long segmentNumber = LogFiles.parseSegmentNumber(segmentName);
+    if (segmentNumber < 0 && !segmentName.isEmpty()) {
+      throw new IllegalArgumentException(
+          "SEGMENT is '%s'; expected a name like %s"
+              .formatted(segmentName, LogFiles.getSegmentName(1)));
+    }
+    try (AdminClient client = clusterOptions.openAdminClient()) {
+      var loss = new SegmentLoss(client);
+      getOutput().println(segmentNumber < 0 ? loss.describeLoss() : loss.acceptLoss(segmentNumber));
     }
   }
 

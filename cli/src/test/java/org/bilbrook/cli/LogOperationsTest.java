@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.bilbrook.client.gateway.GatewayClient;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
+import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.AfterEach;
@@ -129,6 +131,45 @@ class LogOperationsTest {
     runSuccessfully("resume", configOption);
     OrderSender.sendOrders(credentials, 1, expected.size() + 1, ORDER_COUNT);
     try (var feed = new FeedRecorder(credentials)) {
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+  }
+
+  @Test
+  void acceptsLossOfSegmentThatIsDamagedOnEveryReplica() throws Exception {
+    String name = LogFiles.getSegmentName(0);
+    try (var sender = new OrderSender(credentials, 0);
+        var feed = new FeedRecorder(credentials)) {
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      feed.awaitPayloads(ORDER_COUNT);
+      assertRefused("as unavailable", "log", "accept-loss", configOption, name);
+      assertRefused("expected a name like", "log", "accept-loss", configOption, "0");
+      for (LocalNode replica : replicas) {
+        Path segment = replica.getConfig().getLogDirectory().resolve(name);
+        try (var file = new RandomAccessFile(segment.toFile(), "rwd")) {
+          file.seek(100);
+          int value = file.read();
+          file.seek(100);
+          file.write(~value);
+        }
+      }
+      runSuccessfully("log", "scrub", configOption);
+      Polling.waitUntil(
+          "the segment is unavailable, and its loss is accepted",
+          () ->
+              runSuccessfully("log", "accept-loss", configOption).contains("accept-loss " + name)
+                  && runCommand("log", "accept-loss", configOption, name).exitStatus() == 0);
+
+      runSuccessfully("status", configOption, "--wait=90s");
+      runSuccessfully("log", "replace", configOption, replicas.get(2).getName());
+      wipeDisk(replicas.get(2));
+      replicas.get(2).start();
+      runSuccessfully("status", configOption, "--wait=90s");
+      runSuccessfully(
+          "log", "backup", configOption, replicas.get(2).getName(), directory.resolve("backup"));
+      sender.awaitAcknowledgements(ORDER_COUNT);
+      sender.finishSending();
+      List<String> expected = OrderSender.mergeAcknowledgements(1, sender);
       assertEquals(expected, feed.awaitPayloads(expected.size()));
     }
   }

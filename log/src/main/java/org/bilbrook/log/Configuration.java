@@ -20,6 +20,7 @@ import org.bilbrook.log.LogMembership.Member;
  *     quorums
  * @param retiredNames of former members, and of those that the joint change removes; a name is
  *     never used again
+ * @param retention changes without a new {@code number}
  */
 public record Configuration(
     long number,
@@ -28,7 +29,8 @@ public record Configuration(
     VoterSet newVoters,
     List<String> coreNames,
     List<Member> members,
-    List<String> retiredNames) {
+    List<String> retiredNames,
+    RetentionState retention) {
   /** The most core members. */
   public static final int MAX_CORE_COUNT = 5;
 
@@ -59,7 +61,8 @@ public record Configuration(
     int count = countInitialVoters(members.size());
     List<String> names = members.stream().limit(count).map(Member::name).toList();
     var voters = new VoterSet(names, count / 2 + 1);
-    return new Configuration(0, 0, voters, voters, names, members, List.of());
+    return new Configuration(
+        0, 0, voters, voters, names, members, List.of(), RetentionState.INITIAL);
   }
 
   /** Returns how many of a cluster file's {@code replicaCount} replicas vote at the start. */
@@ -119,7 +122,8 @@ public record Configuration(
         voters,
         newCoreNames,
         members,
-        retiredNames);
+        retiredNames,
+        retention);
   }
 
   /** Returns the successor of a joint configuration. */
@@ -131,14 +135,22 @@ public record Configuration(
         newVoters,
         coreNames,
         listMembersExcept(retiredNames),
-        retiredNames);
+        retiredNames,
+        retention);
   }
 
   /** Returns the next configuration. */
   public Configuration addLearner(Member learner) {
     List<Member> extended = Stream.concat(members.stream(), Stream.of(learner)).toList();
     return new Configuration(
-        number + 1, fenceNumber, oldVoters, newVoters, coreNames, extended, retiredNames);
+        number + 1,
+        fenceNumber,
+        oldVoters,
+        newVoters,
+        coreNames,
+        extended,
+        retiredNames,
+        retention);
   }
 
   /** Makes the change that this configuration starts also remove the learner {@code name}. */
@@ -150,7 +162,13 @@ public record Configuration(
         newVoters,
         coreNames,
         isJoint() ? members : listMembersExcept(List.of(name)),
-        Stream.concat(retiredNames.stream(), Stream.of(name)).toList());
+        Stream.concat(retiredNames.stream(), Stream.of(name)).toList(),
+        retention);
+  }
+
+  public Configuration withRetention(RetentionState state) {
+    return new Configuration(
+        number, fenceNumber, oldVoters, newVoters, coreNames, members, retiredNames, state);
   }
 
   private List<Member> listMembersExcept(List<String> names) {

@@ -16,7 +16,6 @@ import java.util.List;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.StoredRange;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,7 +82,6 @@ class RetentionFaultTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/raised-size-limit-blocks-backfill.md")
   void replicaWithoutExportIsReadyAfterOutageInWhichItsSizeLimitWasRaised() {
     assertReadyAfterOutageWithHigherLimit(false);
   }
@@ -237,13 +235,11 @@ class RetentionFaultTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/damage-under-higher-size-limit.md")
   void replicaWithHigherLimitAndNoExportIsReadyAfterDamage() {
     assertReadyAfterDamageWithHigherLimit(false);
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/damage-under-higher-size-limit.md")
   void replicaWithHigherLimitIsReadyAfterLossOfTwoSegments() {
     var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(1000));
     SimulatedReplica follower = cluster.listFollowers().getFirst();
@@ -292,13 +288,11 @@ class RetentionFaultTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/replacement-loses-unexported-segments.md")
   void retentionPassesUnavailableSegmentWhileReplicaIsDown() {
     assertRetentionPassesDamagedSegment(false, 1);
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/replacement-loses-unexported-segments.md")
   void retentionPassesTwoSegmentsThatNoReplicaCanSupply() {
     assertRetentionPassesDamagedSegment(true, 2);
   }

@@ -15,6 +15,7 @@ import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.MemberRequest;
+import org.bilbrook.log.RetentionState;
 import org.bilbrook.log.history.History;
 import org.bilbrook.log.history.Retention;
 import org.bilbrook.log.storage.Epoch;
@@ -125,7 +126,7 @@ public final class Consensus implements Agent {
             new MessageWriter(),
             random,
             storage.writerWakeup());
-    leader = new Leader(context);
+    leader = new Leader(context, this::createRetentionPlanner);
     follower = new Follower(context, storage.delivery());
     election = new Election(context, leader, follower);
     forwarder =
@@ -264,6 +265,16 @@ public final class Consensus implements Agent {
     return leader.pollRequest(request);
   }
 
+  /**
+   * Starts or continues to release every segment up to the lost {@code segmentNumber}.
+   *
+   * @return what the request waits for; empty once it is committed
+   * @throws IllegalArgumentException if a replica may have an intact copy
+   */
+  public String pollLoss(long segmentNumber) {
+    return leader.pollLoss(segmentNumber);
+  }
+
   @Override
   public int doWork() {
     clock.advanceTime();
@@ -374,18 +385,22 @@ public final class Consensus implements Agent {
         .history()
         .setCurrent(
             context.gate().getState() != RecoveryGate.State.CLOSED && !isOtherEpochLeading());
-    Retention retention = storage.retention();
-    List<StorageHealth> reports = listStorageHealth();
-    long[] numbers =
-        reports.stream().mapToLong(StorageHealth::firstUnexpiredNumber).sorted().toArray();
-    int index = numbers.length - getQuorumSize();
-    retention.setMajorityUnexpiredNumber(index < 0 ? 0 : numbers[index]);
-    retention.setReportedNumberWithinAge(
-        reports.stream()
-            .filter(report -> report.retentionAgeNs() >= retention.getMaxAgeNs())
-            .mapToLong(StorageHealth::firstNumberWithinAge)
-            .max()
-            .orElse(0));
+    RetentionState committed = RetentionState.INITIAL;
+    RetentionState proposed = committed;
+    if (context.state().getEpoch().isCommitted() && !isOtherEpochLeading()) {
+      committed = context.getConfigurationAt(tail.getCommitPosition()).retention();
+      proposed = createRetentionPlanner().selectState();
+    }
+    storage.retention().setDecision(committed, proposed);
+  }
+
+  private RetentionPlanner createRetentionPlanner() {
+    return new RetentionPlanner(
+        context.getConfiguration(),
+        Stream.concat(
+                Stream.of(createReport()),
+                context.listPeerReports().stream().filter(report -> !hasOtherEpoch(report)))
+            .toList());
   }
 
   private boolean isOtherEpochLeading() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.bilbrook.log.Configuration;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.MemberRequest;
@@ -47,12 +48,12 @@ final class Leader {
   private boolean isTransferUrgent;
   private long transferDeadlineNs;
 
-  Leader(ConsensusContext context) {
+  Leader(ConsensusContext context, Supplier<RetentionPlanner> retentionPlanners) {
     this.context = context;
     tail = context.tail();
     clock = context.clock();
     quorum = new Quorum(context, replicators);
-    reconfigurer = new Reconfigurer(context, quorum, replicators);
+    reconfigurer = new Reconfigurer(context, quorum, replicators, retentionPlanners);
   }
 
   void addPeer(Peer peer) {
@@ -84,6 +85,13 @@ final class Leader {
       startTransfer("");
     }
     return obstacle;
+  }
+
+  /** See {@link Consensus#pollLoss}. */
+  String pollLoss(long segmentNumber) {
+    return canAppendMarker()
+        ? reconfigurer.pollLoss(segmentNumber)
+        : context.getLocalName() + " does not lead";
   }
 
   String describePendingChange() {

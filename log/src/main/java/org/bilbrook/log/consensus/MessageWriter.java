@@ -3,6 +3,7 @@ package org.bilbrook.log.consensus;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.bilbrook.log.history.RetentionReport;
 import org.bilbrook.log.storage.ConfigurationCodec;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogTail;
@@ -73,9 +74,6 @@ final class MessageWriter {
         .logId(report.logId())
         .fenceEpochId(report.fence().epochId())
         .fenceNumber(report.fence().minimumNumber())
-        .firstUnexpiredSegment(report.storage().firstUnexpiredNumber())
-        .retentionAgeNs(report.storage().retentionAgeNs())
-        .firstSegmentWithinAge(report.storage().firstNumberWithinAge())
         .flags()
         .clear()
         .intact(report.isIntact())
@@ -87,6 +85,17 @@ final class MessageWriter {
         .historyComplete(report.storage().isHistoryComplete())
         .spaceLow(report.storage().isSpaceLow());
     encodeEpoch(statusReport.epoch(), report.epoch());
+    RetentionReport retention = report.storage().retention();
+    statusReport
+        .retention()
+        .expiredNumber(retention.expiredNumber())
+        .exportedNumber(retention.exportedNumber())
+        .releasedNumber(retention.releasedNumber())
+        .oldestNumber(retention.oldestNumber())
+        .firstCompleteNumber(retention.firstCompleteNumber())
+        .firstIntactNumber(retention.firstIntactNumber())
+        .firstDamagedNumber(retention.firstDamagedNumber())
+        .unavailableNumber(retention.unavailableNumber());
     byte[] configuration = ConfigurationCodec.encodeConfiguration(report.configuration());
     statusReport
         .putConfiguration(configuration, 0, configuration.length)

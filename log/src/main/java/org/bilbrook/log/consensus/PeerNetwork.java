@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.log.LogMessages;
+import org.bilbrook.log.history.RetentionReport;
 import org.bilbrook.log.storage.ConfigurationCodec;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.Fence;
@@ -28,6 +29,7 @@ import org.bilbrook.protocol.sbe.log.OfferedLogDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeReplyDecoder;
 import org.bilbrook.protocol.sbe.log.ReplicaFlagsDecoder;
+import org.bilbrook.protocol.sbe.log.RetentionNumbersDecoder;
 import org.bilbrook.protocol.sbe.log.StatusReportDecoder;
 import org.bilbrook.protocol.sbe.log.StatusRequestDecoder;
 import org.bilbrook.protocol.sbe.log.TimeoutNowDecoder;
@@ -247,9 +249,19 @@ final class PeerNetwork {
             flags.historyComplete(),
             flags.spaceLow(),
             statusReport.damagedSegment(),
-            statusReport.firstUnexpiredSegment(),
-            statusReport.retentionAgeNs(),
-            statusReport.firstSegmentWithinAge()));
+            decodeRetention(statusReport.retention())));
+  }
+
+  private static RetentionReport decodeRetention(RetentionNumbersDecoder numbers) {
+    return new RetentionReport(
+        numbers.expiredNumber(),
+        numbers.exportedNumber(),
+        numbers.releasedNumber(),
+        numbers.oldestNumber(),
+        numbers.firstCompleteNumber(),
+        numbers.firstIntactNumber(),
+        numbers.firstDamagedNumber(),
+        numbers.unavailableNumber());
   }
 
   private static Snapshot decodeSnapshot(byte[] content) {

@@ -4,9 +4,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bilbrook.log.Configuration;
 import org.bilbrook.log.MemberRequest;
+import org.bilbrook.log.RetentionState;
 import org.bilbrook.log.storage.LogTail;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +25,7 @@ final class Reconfigurer {
   private final LogTail tail;
   private final Quorum quorum;
   private final List<Replicator> replicators;
+  private final Supplier<RetentionPlanner> retentionPlanners;
 
   /** The end of the term's last configuration record. */
   private long changePosition;
@@ -37,7 +40,12 @@ final class Reconfigurer {
 
   private long requestDeadlineNs;
 
-  Reconfigurer(ConsensusContext context, Quorum quorum, List<Replicator> replicators) {
+  Reconfigurer(
+      ConsensusContext context,
+      Quorum quorum,
+      List<Replicator> replicators,
+      Supplier<RetentionPlanner> retentionPlanners) {
+    this.retentionPlanners = retentionPlanners;
     this.context = context;
     this.quorum = quorum;
     this.replicators = replicators;
@@ -62,6 +70,20 @@ final class Reconfigurer {
     return obstacle.isEmpty() ? describeMissingFences(current) : obstacle;
   }
 
+  /** See {@link Consensus#pollLoss}. */
+  String pollLoss(long segmentNumber) {
+    RetentionState committed = context.getConfigurationAt(tail.getCommitPosition()).retention();
+    if (segmentNumber < committed.firstRetainedNumber()) {
+      return "";
+    }
+    Configuration current = context.getConfiguration();
+    if (tail.getCommitPosition() >= changePosition && !current.isJoint()) {
+      retentionPlanners.get().checkLoss(segmentNumber);
+      appendRetention(current, current.retention().recordLoss(segmentNumber));
+    }
+    return "the loss is not committed";
+  }
+
   /** Returns what the last or the next change of the core members waits for; empty if nothing. */
   String describePendingChange() {
     Configuration current = context.getConfiguration();
@@ -82,6 +104,10 @@ final class Reconfigurer {
       plannedChange = null;
     } else if (isPrepared(next) && appendConfiguration(next)) {
       logChange(next);
+      return;
+    }
+    if (!current.isJoint()) {
+      appendRetention(current, retentionPlanners.get().selectState());
     }
   }
 
@@ -154,6 +180,14 @@ final class Reconfigurer {
     plannedChange = null;
     context.writerWakeup().run();
     return true;
+  }
+
+  /** Keeps the planned change, which would otherwise wait for a new marker after each segment. */
+  private void appendRetention(Configuration current, RetentionState state) {
+    Configuration planned = plannedChange;
+    if (!state.equals(current.retention()) && appendConfiguration(current.withRetention(state))) {
+      plannedChange = planned == null ? null : planned.withRetention(state);
+    }
   }
 
   private ChangePlanner createPlanner(Configuration current) {

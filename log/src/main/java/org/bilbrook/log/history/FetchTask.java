@@ -41,8 +41,6 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
   private int receivedLength;
   private int writtenLength;
   private boolean isAwaitingReply;
-  private boolean isExpiredOnPeer;
-  private boolean isPredecessorExpiredOnPeer;
   private long replyDeadlineNs;
 
   /** The peers that have not answered without an intact copy. */
@@ -65,7 +63,7 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
     if (link == null) {
       link = untriedLinks.poll();
       if (link == null) {
-        return giveUp();
+        return finishWithoutCopy();
       }
       receivedLength = 0;
       writtenLength = 0;
@@ -107,13 +105,10 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
     }
     isAwaitingReply = false;
     reply.wrapAndApplyHeader(buffer, offset, headerDecoder);
-    history.reportPeerFirstRetainedNumber(reply.firstRetainedNumber());
-    isPredecessorExpiredOnPeer |= segmentNumber <= reply.firstRetainedNumber();
     if (offset + length - reply.limit() == context.getChunkLength()) {
       history.getBuffer().putBytes(receivedLength, buffer, reply.limit(), context.getChunkLength());
       receivedLength += context.getChunkLength();
     } else {
-      isExpiredOnPeer |= segmentNumber < reply.firstRetainedNumber();
       possibleSourceCount--;
       link = null;
     }
@@ -153,12 +148,10 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
     return Progress.DONE;
   }
 
-  /** Ends the backfill where the peers' retention has; older local segments stay until then. */
-  private Progress giveUp() {
-    if (possibleSourceCount == 0 && isPredecessorExpiredOnPeer) {
-      history.reportUnavailable(segmentNumber);
-    }
-    if (!isExpiredOnPeer || history.getOldestNumber() < segmentNumber) {
+  /** Only a segment that the log has released is abandoned. */
+  private Progress finishWithoutCopy() {
+    history.reportFailedFetch(segmentNumber, possibleSourceCount == 0);
+    if (!history.isReleased(segmentNumber) || segmentNumber < history.getFirstCompleteNumber()) {
       return Progress.FAILED;
     }
     // The operator may have restored the file since it was last read.
@@ -166,10 +159,8 @@ final class FetchTask implements HistoryTask, ConnectionHandler {
         && history.getBuffer().verifySegment(segmentNumber, lastChecksum)) {
       LOGGER.info("{} is readable again, and undamaged", LogFiles.getSegmentName(segmentNumber));
       history.addSegment(segmentNumber);
-    } else if (history.getOldestNumber() == segmentNumber) {
-      history.abandonOldestSegment();
     } else {
-      history.raiseFirstRetainedNumber(segmentNumber + 1);
+      history.abandonSegment(segmentNumber);
     }
     return Progress.DONE;
   }

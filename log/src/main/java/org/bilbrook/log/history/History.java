@@ -2,9 +2,12 @@ package org.bilbrook.log.history;
 
 import java.io.UncheckedIOException;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.LongStream;
+import org.bilbrook.log.RetentionState;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.SegmentBuffer;
@@ -27,18 +30,21 @@ public final class History implements SegmentReader.Range {
   private final SegmentBuffer headerBuffer;
   private final NavigableSet<Long> damagedNumbers = new ConcurrentSkipListSet<>();
 
-  /** The segments that were on disk below the first complete one when the directory was listed. */
+  /** The segments on disk that a gap separates from the first complete one. */
   private final NavigableSet<Long> olderNumbers = new TreeSet<>();
 
   /** The tail's base when the directory was listed; an installed snapshot changes the base. */
   private volatile long listedBaseNumber = -1;
 
   private volatile long firstCompleteNumber;
+
+  /** The start of this replica's copy of the log, once the backfill has ended. */
   private volatile long firstRetainedNumber;
+
   private volatile boolean isCurrent;
   private long presenceCheckNumber;
   private long unavailableNumber = -1;
-  private long maxPeerFirstRetainedNumber;
+  private RetentionState retention = RetentionState.INITIAL;
   private @Nullable SegmentBuffer buffer;
 
   public History(Disk disk, LogTail tail) {
@@ -118,21 +124,11 @@ public final class History implements SegmentReader.Range {
       return false;
     }
     olderNumbers.clear();
-    long firstNumber =
-        Math.max(
-            LogFiles.findRunStart(disk, baseNumber), Math.min(firstRetainedNumber, baseNumber));
+    long firstNumber = LogFiles.findRunStart(disk, baseNumber);
     LogFiles.visitSegmentNumbers(disk, firstNumber, olderNumbers::add);
-    // A crash may have come between raising the first retained number and deleting the file.
-    NavigableSet<Long> expiredNumbers = olderNumbers.headSet(firstRetainedNumber, false);
-    expiredNumbers.forEach(number -> disk.deleteFile(LogFiles.getSegmentName(number)));
-    expiredNumbers.clear();
-    firstCompleteNumber = firstNumber;
+    extendCompleteRange(firstNumber);
     listedBaseNumber = baseNumber;
     return true;
-  }
-
-  boolean isCurrent() {
-    return isCurrent;
   }
 
   /** Returns false from a start or an installed snapshot until {@link #refreshListing} succeeds. */
@@ -170,34 +166,62 @@ public final class History implements SegmentReader.Range {
     return damagedNumber == null ? missingNumber : Math.max(missingNumber, damagedNumber);
   }
 
-  /** Records that no peer has an intact copy of the segment, and one has exported all below it. */
-  void reportUnavailable(long segmentNumber) {
-    unavailableNumber = segmentNumber;
+  /** Records whether every peer has answered without an intact copy of the segment. */
+  void reportFailedFetch(long segmentNumber, boolean isUnavailable) {
+    unavailableNumber = isUnavailable ? segmentNumber : -1;
   }
 
-  /** Records that a peer has deleted, and so exported, every segment below this one. */
-  void reportPeerFirstRetainedNumber(long segmentNumber) {
-    maxPeerFirstRetainedNumber = Math.max(maxPeerFirstRetainedNumber, segmentNumber);
-  }
-
-  /** Returns whether a peer has reported a first retained number above {@code segmentNumber}. */
-  boolean isDeletedOnPeer(long segmentNumber) {
-    return segmentNumber < maxPeerFirstRetainedNumber;
-  }
-
-  /** Returns whether the backfill may still fetch a segment below the oldest one on disk. */
-  boolean canBackfillAdvance() {
-    // A snapshot that interrupts a backfill leaves the fetched segments between two gaps.
-    if (!olderNumbers.isEmpty()) {
-      return olderNumbers.first() > Math.max(firstRetainedNumber, maxPeerFirstRetainedNumber);
+  /** Ends the backfill at the first segment that {@code state} retains. */
+  void applyRetention(RetentionState state) {
+    if (state.lostNumber() > retention.lostNumber()) {
+      LOGGER.warn(
+          "The log records {} as lost on every replica",
+          LogFiles.getSegmentName(state.lostNumber()));
+      // Only a peer may have read the local copy so far. The failed repair verifies it.
+      if (state.lostNumber() >= firstCompleteNumber) {
+        damagedNumbers.add(state.lostNumber());
+      }
     }
-    return isBackfilling() && unavailableNumber != firstCompleteNumber - 1;
+    retention = state;
+    long number = Math.min(state.firstRetainedNumber(), firstCompleteNumber);
+    if (number > firstRetainedNumber) {
+      setFirstRetainedNumber(number);
+    }
   }
 
-  /** Returns whether a segment in {@code [firstNumber, endNumber)} awaits repair. */
-  boolean hasDamage(long firstNumber, long endNumber) {
-    Long damagedNumber = damagedNumbers.ceiling(firstNumber);
-    return damagedNumber != null && damagedNumber < endNumber;
+  /** Returns whether the log no longer requires the segment on any replica. */
+  boolean isReleased(long segmentNumber) {
+    return segmentNumber < retention.firstRetainedNumber();
+  }
+
+  /** Returns the last segment that the log records as lost, or -1. */
+  long getLostNumber() {
+    return retention.lostNumber();
+  }
+
+  /** Returns whether the complete segment is on disk, and not known to be damaged. */
+  boolean hasIntactSegment(long segmentNumber) {
+    return isServable(segmentNumber)
+        && (segmentNumber >= firstCompleteNumber || olderNumbers.contains(segmentNumber));
+  }
+
+  RetentionReport createReport(long expiredNumber, long exportedNumber) {
+    long firstNumber = retention.firstRetainedNumber();
+    long intactNumber =
+        Objects.requireNonNullElse(
+            olderNumbers.ceiling(firstNumber), Math.max(firstNumber, firstCompleteNumber));
+    while (damagedNumbers.contains(intactNumber)) {
+      intactNumber++;
+    }
+    return new RetentionReport(
+        expiredNumber,
+        exportedNumber,
+        firstRetainedNumber,
+        getOldestNumber(),
+        firstCompleteNumber,
+        intactNumber,
+        Objects.requireNonNullElse(damagedNumbers.ceiling(firstNumber), -1L),
+        unavailableNumber == selectSegmentToFetch() ? unavailableNumber : -1);
   }
 
   /** Returns the checksum that ends a segment; empty, with the damage reported, if unknown. */
@@ -231,11 +255,27 @@ public final class History implements SegmentReader.Range {
     }
   }
 
-  /** Discards the oldest segment, which is damaged, and keeps its file for the operator. */
-  void abandonOldestSegment() {
-    long number = getOldestNumber();
-    rejectSegment(number, "is damaged, has expired and cannot be repaired");
-    raiseFirstRetainedNumber(number + 1);
+  /**
+   * Restarts this replica's copy of the log above a released segment that cannot be repaired. Its
+   * file and the older segments stay on disk.
+   */
+  void abandonSegment(long segmentNumber) {
+    if (segmentNumber >= firstCompleteNumber) {
+      long firstNumber = firstCompleteNumber;
+      setFirstRetainedNumber(segmentNumber + 1);
+      LongStream.range(firstNumber, segmentNumber).forEach(olderNumbers::add);
+      rejectSegment(segmentNumber, "is damaged, is not retained and cannot be repaired");
+    }
+  }
+
+  /** Schedules the repair of a segment, or sets it aside if it is below a gap. */
+  void reportExportDamage(long segmentNumber) {
+    if (olderNumbers.contains(segmentNumber)) {
+      rejectSegment(segmentNumber, "is damaged");
+      olderNumbers.remove(segmentNumber);
+    } else {
+      reportDamage(segmentNumber);
+    }
   }
 
   /** Reports damage if one more complete segment, in rotation, has lost its file. */
@@ -256,13 +296,13 @@ public final class History implements SegmentReader.Range {
     }
   }
 
-  /** Durably discards all segments below {@code segmentNumber}; the caller removes the files. */
-  void raiseFirstRetainedNumber(long segmentNumber) {
-    LogFiles.storeFirstRetainedNumber(disk, segmentNumber);
-    firstRetainedNumber = segmentNumber;
-    firstCompleteNumber = Math.max(firstCompleteNumber, segmentNumber);
-    damagedNumbers.headSet(segmentNumber).clear();
-    olderNumbers.headSet(segmentNumber).clear();
+  /** Durably discards the oldest segment; the caller removes its file. */
+  void removeOldestSegment() {
+    long number = getOldestNumber();
+    if (number >= firstRetainedNumber) {
+      setFirstRetainedNumber(number + 1);
+    }
+    olderNumbers.remove(number);
   }
 
   /** Replaces the retention file from memory, in case it is damaged. */
@@ -301,5 +341,16 @@ public final class History implements SegmentReader.Range {
       number--;
     }
     firstCompleteNumber = number;
+    // A restored file has closed a gap, or a crash has interrupted a deletion.
+    if (number < firstRetainedNumber) {
+      setFirstRetainedNumber(number);
+    }
+  }
+
+  private void setFirstRetainedNumber(long segmentNumber) {
+    LogFiles.storeFirstRetainedNumber(disk, segmentNumber);
+    firstRetainedNumber = segmentNumber;
+    firstCompleteNumber = Math.max(firstCompleteNumber, segmentNumber);
+    damagedNumbers.headSet(segmentNumber).clear();
   }
 }

@@ -90,9 +90,7 @@ final class HistoryServer implements ConnectionHandler {
       throw new FormatException("segment " + segmentNumber + " has no chunk at " + chunkOffset);
     }
     int chunkLength = readChunk(segmentNumber, chunkOffset) ? chunk.capacity() : 0;
-    reply
-        .wrapAndApplyHeader(output, 0, headerEncoder)
-        .firstRetainedNumber(history.isCurrent() ? history.getFirstRetainedNumber() : 0);
+    reply.wrapAndApplyHeader(output, 0, headerEncoder);
     connection.send(output, 0, reply.limit(), chunkBuffer, 0, chunkLength);
   }
 

@@ -1,6 +1,8 @@
 package org.bilbrook.log.history;
 
 import org.bilbrook.log.LogSettings;
+import org.bilbrook.log.RetentionState;
+import org.bilbrook.log.history.HistoryTask.Progress;
 import org.bilbrook.log.history.SegmentExporter.Export;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.SegmentAllocator;
@@ -9,22 +11,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the oldest segments once they exceed the operator's limits, after exporting them. A
- * segment expires by age only if a majority of the replicas, this one included, find it too old.
- * One that an outage or damage has separated from the rest of the log needs only the majority, and
- * either an export or a replica that has measured an age above this one's limit.
+ * Reports which segments exceed this replica's limits, and exports them. It deletes one only if the
+ * log has released it, and this replica has exported it or has no export directory.
  */
 public final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
 
+  private record Decision(RetentionState committed, RetentionState proposed) {}
+
   private final LogSettings settings;
   private final @Nullable SegmentExporter exporter;
-  private volatile long firstUnexpiredNumber;
-  private volatile long majorityUnexpiredNumber;
-  private volatile long firstNumberWithinAge;
-  private volatile long reportedNumberWithinAge;
+  private volatile Decision decision = new Decision(RetentionState.INITIAL, RetentionState.INITIAL);
+  private volatile RetentionReport report = RetentionReport.UNLISTED;
   private @Nullable SegmentAges ages;
   private @Nullable Export export;
+
+  // The last run of consecutive segments that this process has exported.
+  private long firstExportedNumber;
+  private long endExportedNumber;
 
   /** Creates the policy; {@code exporter} is null for no export. */
   public Retention(LogSettings settings, @Nullable SegmentExporter exporter) {
@@ -32,125 +36,111 @@ public final class Retention {
     this.exporter = exporter;
   }
 
-  /**
-   * Returns the number below which this replica has deleted segments or finds them too old.
-   * Thread-safe.
-   */
-  public long getFirstUnexpiredNumber() {
-    return firstUnexpiredNumber;
-  }
-
-  /** Sets the {@link #getFirstUnexpiredNumber} that a majority has reached. Thread-safe. */
-  public void setMajorityUnexpiredNumber(long segmentNumber) {
-    majorityUnexpiredNumber = segmentNumber;
-  }
-
-  /** Returns the age limit, or 0 for none. */
-  public long getMaxAgeNs() {
-    return settings.retentionAgeNs();
-  }
-
-  /** Returns the number below which segments exceed {@link #getMaxAgeNs}. Thread-safe. */
-  public long getFirstNumberWithinAge() {
-    return firstNumberWithinAge;
+  /** Thread-safe. */
+  public RetentionReport getReport() {
+    return report;
   }
 
   /**
-   * Sets the highest {@link #getFirstNumberWithinAge} of the replicas whose age limit is at least
-   * this one's. Thread-safe.
+   * Sets the state to apply. Thread-safe.
+   *
+   * @param proposed what a leader would log next. It applies on a full disk, which can store no
+   *     record until a segment is deleted
    */
-  public void setReportedNumberWithinAge(long segmentNumber) {
-    reportedNumberWithinAge = segmentNumber;
+  public void setDecision(RetentionState committed, RetentionState proposed) {
+    decision = new Decision(committed, proposed);
   }
 
   void startAging(HistoryContext context) {
     ages = new SegmentAges(context, settings.retentionAgeNs());
   }
 
-  /** Takes the next step in removing the oldest segment; {@code WAITING} if there is none now. */
-  HistoryTask.Progress runStep(HistoryContext context) {
+  /** Takes the next step in removing the oldest segments; {@code WAITING} if there is none now. */
+  Progress runStep(HistoryContext context) {
+    History history = context.history();
+    history.applyRetention(selectState(context));
+    long expiredNumber = findExpiredNumber(context);
+    report = history.createReport(expiredNumber, getExportedNumber(history));
+    if (export != null && export.result().isDone()) {
+      return finishExport(history, export);
+    }
+    long oldestNumber = history.getOldestNumber();
+    boolean isReleased = history.isReleased(oldestNumber);
+    // A segment below a gap cannot be replayed, so the export is a better location for it.
+    boolean isExpired =
+        oldestNumber < expiredNumber
+            || (exporter != null
+                && isReleased
+                && oldestNumber < history.getFirstRetainedNumber()
+                && (settings.retentionAgeNs() > 0 || settings.retentionBytes() > 0));
+    if (!isExpired) {
+      return Progress.WAITING;
+    }
+    if (isReleased && (exporter == null || isExported(oldestNumber))) {
+      LOGGER.info("Retention deletes {}", LogFiles.getSegmentName(oldestNumber));
+      history.removeOldestSegment();
+      SegmentAllocator.recycleSegment(context.disk(), oldestNumber);
+      return Progress.DONE;
+    }
+    // The export grows upwards from the start of the retained range, which the backfill reaches
+    // last.
+    if (exporter != null && export == null && history.isReleased(oldestNumber - 1)) {
+      long number = isExported(oldestNumber) ? endExportedNumber : oldestNumber;
+      if ((number == oldestNumber || number < expiredNumber) && history.hasIntactSegment(number)) {
+        export = exporter.startExport(number, history.findLastChecksum(number));
+      }
+    }
+    return Progress.WAITING;
+  }
+
+  private RetentionState selectState(HistoryContext context) {
+    Decision latest = decision;
+    return !latest.proposed.equals(latest.committed)
+            && context.disk().getFreeBytes() < context.segmentLength()
+        ? latest.proposed
+        : latest.committed;
+  }
+
+  private long findExpiredNumber(HistoryContext context) {
+    long endNumber = context.history().getEndNumber();
+    long number = 0;
     if (ages != null) {
       ages.advanceTime();
-      firstNumberWithinAge = ages.findFirstNumberWithinAge();
+      number = ages.findFirstNumberWithinAge();
     }
-    if (export != null) {
-      return finishExport(context, export);
+    if (settings.retentionBytes() > 0) {
+      number =
+          Math.max(number, endNumber + 1 - settings.retentionBytes() / context.segmentLength());
     }
-    History history = context.history();
-    long number = history.getOldestNumber();
     // The last complete segment stays, because the previous snapshot needs it.
-    if (!isExpired(context, number) || number + 1 >= history.getEndNumber()) {
-      return HistoryTask.Progress.WAITING;
-    }
+    return Math.min(number, Math.max(0, endNumber - 1));
+  }
+
+  private long getExportedNumber(History history) {
     if (exporter == null) {
-      deleteSegment(context, number);
-      return HistoryTask.Progress.DONE;
+      return RetentionReport.NO_EXPORT;
     }
-    // A deletion would end the backfill, and the segments below may not have been exported.
-    if (history.canBackfillAdvance()) {
-      return HistoryTask.Progress.WAITING;
-    }
-    // A damaged segment is exported after its repair.
-    if (history.isServable(number)) {
-      export = exporter.startExport(number, history.findLastChecksum(number));
-    }
-    return HistoryTask.Progress.WAITING;
+    return history.isReleased(firstExportedNumber - 1) ? endExportedNumber : 0;
   }
 
-  private HistoryTask.Progress finishExport(HistoryContext context, Export started) {
-    if (!started.result().isDone()) {
-      return HistoryTask.Progress.WAITING;
-    }
+  private boolean isExported(long number) {
+    return number >= firstExportedNumber && number < endExportedNumber;
+  }
+
+  private Progress finishExport(History history, Export finished) {
     export = null;
-    SegmentExporter.Result result = started.result().join();
-    History history = context.history();
-    long number = started.segmentNumber();
-    if (result == SegmentExporter.Result.FAILED) {
-      return HistoryTask.Progress.FAILED;
-    }
-    if (number != history.getOldestNumber()) {
-      return HistoryTask.Progress.DONE; // The backfill has added an older one, which goes first.
-    }
-    if (result == SegmentExporter.Result.EXPORTED) {
-      deleteSegment(context, number);
-    } else if (number >= history.getFirstCompleteNumber()) {
-      history.reportDamage(number);
-    } else if (history.isDeletedOnPeer(number)) {
-      history.abandonOldestSegment();
-    } else {
-      // A peer's unexported copy can be verified and fetched once the backfill has filled the gap.
-      return HistoryTask.Progress.FAILED;
-    }
-    return HistoryTask.Progress.DONE;
-  }
-
-  private boolean isExpired(HistoryContext context, long number) {
-    boolean isTooOld = number < firstNumberWithinAge;
-    firstUnexpiredNumber = isTooOld ? number + 1 : context.history().getFirstRetainedNumber();
-    long size = (context.history().getEndNumber() + 1 - number) * context.segmentLength();
-    // Downtime adds no age here, but the backfill cannot end while segments lie below its gap.
-    // Damage that has expired on the other replicas is such a gap too. They may have deleted by
-    // size or by a lower age limit, so a copy that is not exported needs a measured age.
-    boolean isBelowGap =
-        settings.retentionAgeNs() > 0
-            && (exporter != null || number < reportedNumberWithinAge)
-            && (number < context.history().getFirstCompleteNumber()
-                || context.history().hasDamage(number, majorityUnexpiredNumber));
-    // A limit above the peers' would keep the segments below a gap that they can no longer fill.
-    // Without an exporter they stay, because they are the only copies and within retentionBytes.
-    long firstCompleteNumber = context.history().getFirstCompleteNumber();
-    boolean isBelowExpiredGap =
-        exporter != null
-            && ((number < firstCompleteNumber && firstCompleteNumber <= majorityUnexpiredNumber)
-                || context.history().hasDamage(number, majorityUnexpiredNumber));
-    return (settings.retentionBytes() > 0
-            && (size > settings.retentionBytes() || isBelowExpiredGap))
-        || ((isTooOld || isBelowGap) && number < majorityUnexpiredNumber);
-  }
-
-  private static void deleteSegment(HistoryContext context, long number) {
-    LOGGER.info("Retention deletes {}", LogFiles.getSegmentName(number));
-    context.history().raiseFirstRetainedNumber(number + 1);
-    SegmentAllocator.recycleSegment(context.disk(), number);
+    long number = finished.segmentNumber();
+    return switch (finished.result().join()) {
+      case FAILED -> Progress.FAILED;
+      case DAMAGED -> {
+        history.reportExportDamage(number);
+        yield Progress.DONE;
+      }
+      case EXPORTED -> {
+        firstExportedNumber = number == endExportedNumber ? firstExportedNumber : number;
+        endExportedNumber = number + 1;
+        yield Progress.DONE;
+      }
+    };
   }
 }

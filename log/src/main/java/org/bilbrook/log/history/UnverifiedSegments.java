@@ -36,7 +36,9 @@ final class UnverifiedSegments {
     return true;
   }
 
-  /** Deletes the remaining files, once after each backfill. */
+  /**
+   * Deletes the remaining files after each backfill, except those that a loss made unverifiable.
+   */
   void deleteUnusedFiles() {
     if (history.isBackfilling()) {
       isCleanupDue = true;
@@ -44,7 +46,9 @@ final class UnverifiedSegments {
       var names = new ArrayList<String>();
       disk.visitNames(
           name -> {
-            if (name.endsWith(Snapshot.UNVERIFIED_SUFFIX)) {
+            if (name.endsWith(Snapshot.UNVERIFIED_SUFFIX)
+                && LogFiles.parseSegmentNumber(name.replace(Snapshot.UNVERIFIED_SUFFIX, ""))
+                    > history.getLostNumber()) {
               names.add(name);
             }
           });

@@ -18,6 +18,7 @@ import org.bilbrook.log.consensus.StorageHealth;
 import org.bilbrook.log.history.History;
 import org.bilbrook.log.history.HistoryAgent;
 import org.bilbrook.log.history.Retention;
+import org.bilbrook.log.history.RetentionReport;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.FenceWriter;
 import org.bilbrook.log.storage.LogDelivery;
@@ -162,6 +163,10 @@ public final class LogReplica implements ReplicatedLog {
     return consensus.getSummary().unreachableNames();
   }
 
+  public RetentionReport getRetentionReport() {
+    return environment.retention().getReport();
+  }
+
   /** Returns the agent that writes records. */
   public LogWriter getWriter() {
     return writer;
@@ -304,11 +309,6 @@ public final class LogReplica implements ReplicatedLog {
     double threshold = reservedSpaceBytes * (isSpaceLow ? 1 + SPACE_HYSTERESIS : 1);
     isSpaceLow = allocator.getFreeBytes() < threshold;
     return new StorageHealth(
-        history.isComplete(),
-        isSpaceLow,
-        history.getDamagedSegmentNumber(),
-        environment.retention().getFirstUnexpiredNumber(),
-        environment.retention().getMaxAgeNs(),
-        environment.retention().getFirstNumberWithinAge());
+        history.isComplete(), isSpaceLow, history.getDamagedSegmentNumber(), getRetentionReport());
   }
 }

@@ -202,6 +202,12 @@ public final class LogService implements AutoCloseable {
         () -> replica.getConsensus().pollRequest(request), consensusLoop);
   }
 
+  /** See {@link Consensus#pollLoss}. */
+  public CompletableFuture<String> pollLoss(long segmentNumber) {
+    return CompletableFuture.supplyAsync(
+        () -> replica.getConsensus().pollLoss(segmentNumber), consensusLoop);
+  }
+
   /** Starts to verify every segment, and to repair the damaged ones. */
   public void startScrub() {
     replica.getHistoryAgent().requestScrub();

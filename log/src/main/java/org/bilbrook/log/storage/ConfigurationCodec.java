@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.log.Configuration;
 import org.bilbrook.log.LogMembership.Member;
+import org.bilbrook.log.RetentionState;
 import org.bilbrook.log.VoterSet;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.transport.HostResolver;
@@ -41,6 +42,8 @@ public final class ConfigurationCodec {
           output.writeShort(address.getPort());
         }
       }
+      output.writeLong(configuration.retention().firstRetainedNumber());
+      output.writeLong(configuration.retention().lostNumber());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -65,8 +68,9 @@ public final class ConfigurationCodec {
       for (int count = input.readUnsignedShort(); count > 0; count--) {
         members.add(new Member(input.readUTF(), readAddress(input), readAddress(input)));
       }
+      var retention = new RetentionState(input.readLong(), input.readLong());
       return new Configuration(
-          number, fenceNumber, oldVoters, newVoters, coreNames, members, retiredNames);
+          number, fenceNumber, oldVoters, newVoters, coreNames, members, retiredNames, retention);
     } catch (IOException | IllegalArgumentException e) {
       throw new FormatException("a configuration is malformed: " + e);
     }

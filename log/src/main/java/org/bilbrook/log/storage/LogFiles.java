@@ -105,7 +105,7 @@ public final class LogFiles {
         .noneMatch(disk::hasFile);
   }
 
-  /** Returns the number below which retention has deleted every segment. */
+  /** Returns the start of this copy of the log. Lower segments are deleted, or below a gap. */
   public static long loadFirstRetainedNumber(Disk disk) {
     ByteBuffer body = loadBody(disk, RETENTION_NAME);
     return body == null ? 0 : body.getLong();

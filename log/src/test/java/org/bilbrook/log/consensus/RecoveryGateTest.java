@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.bilbrook.log.Configuration;
 import org.bilbrook.log.LogMembership.Member;
+import org.bilbrook.log.history.RetentionReport;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.Fence;
 import org.bilbrook.log.storage.LogVersion;
@@ -115,6 +116,6 @@ class RecoveryGateTest {
         false,
         false,
         false,
-        new StorageHealth(true, false, -1, 0, 0, 0));
+        new StorageHealth(true, false, -1, RetentionReport.UNLISTED));
   }
 }

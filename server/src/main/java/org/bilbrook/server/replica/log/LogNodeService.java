@@ -35,6 +35,7 @@ public final class LogNodeService {
   static final String TRANSFER_COMMAND = "log.transfer";
   static final String RECOVER_COMMAND = "log.recover";
   static final String SCRUB_COMMAND = "log.scrub";
+  static final String RETENTION_COMMAND = "log.retention";
   static final String TARGET_ARGUMENT = "target";
   static final String EPOCH_ARGUMENT = "epoch";
 
@@ -96,6 +97,7 @@ public final class LogNodeService {
             "Duration of a synchronous write of records",
             service.getSyncDurations());
     context.addAdminCommand(STATUS_COMMAND, _ -> log.getStatus());
+    context.addAdminCommand(RETENTION_COMMAND, _ -> log.getRetentionReport());
     context.addAdminCommand(
         TRANSFER_COMMAND,
         arguments ->

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.bilbrook.log.MemberRequest;
 import org.bilbrook.log.replica.LogReplica;
@@ -19,14 +20,16 @@ import org.bilbrook.server.node.topology.MemberChanges;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends of the admin commands that poll a {@link MemberRequest} on the leader. Each poll
- * returns what the request waits for, or null once it is complete, and throws {@link
+ * Both ends of the admin commands that poll a {@link MemberRequest} or a loss on the leader. Each
+ * poll returns what the request waits for, or null once it is complete, and throws {@link
  * IllegalArgumentException} if it is refused.
  */
 public final class ReplicaRequests {
   private static final String ADD_COMMAND = "log.add";
   private static final String REMOVE_COMMAND = "log.remove";
   private static final String FENCE_COMMAND = "log.fence";
+  private static final String LOSS_COMMAND = "log.accept-loss";
+  private static final String SEGMENT_ARGUMENT = "segment";
   private static final String NAME_ARGUMENT = "name";
   private static final String SUCCESSOR_ARGUMENT = "successor";
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
@@ -53,6 +56,11 @@ public final class ReplicaRequests {
     return callLeader(client, FENCE_COMMAND, Map.of());
   }
 
+  /** Releases every segment up to {@code segmentNumber}, which no replica has intact. */
+  static @Nullable String pollLoss(AdminClient client, long segmentNumber) throws IOException {
+    return callLeader(client, LOSS_COMMAND, Map.of(SEGMENT_ARGUMENT, Long.toString(segmentNumber)));
+  }
+
   static void addCommands(NodeContext context, LogService service) {
     LiveTopology topology = context.getTopology();
     context.addAdminCommand(
@@ -73,6 +81,11 @@ public final class ReplicaRequests {
                     getArgument(arguments, NAME_ARGUMENT),
                     getArgument(arguments, SUCCESSOR_ARGUMENT))));
     context.addAdminCommand(
+        LOSS_COMMAND,
+        arguments ->
+            awaitResult(
+                service.pollLoss(Long.parseLong(getArgument(arguments, SEGMENT_ARGUMENT)))));
+    context.addAdminCommand(
         FENCE_COMMAND,
         _ -> {
           LogReplica log = service.getLog();
@@ -83,9 +96,12 @@ public final class ReplicaRequests {
   }
 
   private static Result pollRequest(LogService service, MemberRequest request) throws Exception {
+    return awaitResult(service.pollRequest(request));
+  }
+
+  private static Result awaitResult(Future<String> obstacle) throws Exception {
     try {
-      return new Result(
-          "", service.pollRequest(request).get(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+      return new Result("", obstacle.get(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     } catch (ExecutionException e) {
       if (e.getCause() instanceof IllegalArgumentException refusal) {
         return new Result(String.valueOf(refusal.getMessage()), "");
