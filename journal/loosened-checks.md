@@ -100,3 +100,12 @@ The old forms of all cluster tests in this table and the next passed in three ru
 | `punctual_refusal` exempts a delayed `OVERLOADED` during a fault | Read. Such a refusal used to excuse itself, with or without a fault |
 | `on_time_spread`, `EvictionTest`, `AdmissionLimitsTest`, another case of `ResentOrderTest`, and Python's confirmation of a basket | Read. All are stricter |
 | `RawMonotonicClockTest` was deleted | Read. It moved to the transport module with the same limits |
+
+## Third review
+
+Another independent model reviewer examined `08bca93c`, and every line that was removed from a test, a scenario or the checker after `f09cbeb2`.
+
+| Change | Verdict | Finding |
+|---|---|---|
+| The simulation ignored the late mark of any delivery that exceeds its socket buffer (`08bca93c`) | Rejected, and replaced | The reason is sound: a client [marks a punctual delivery that it cannot prove](simulation-first-late-mark.md). But in a third of the seeds, the exemption covered every batch of over 835 bytes, however late, and also in the wait for recovery. It now requires a live delivery within `spread_target` of its release time. All 360 runs pass with that. It hid no defect: the 30 seeds with default settings also pass without any exemption |
+| `LostSegmentTest` expects readiness only after `log accept-loss` (`8fcf27ad`) | Accepted | The old form was an expected failure that required readiness without an operator, which would hide a loss. The new one also requires that replicas stay not ready before the command, and that the older segment is kept |

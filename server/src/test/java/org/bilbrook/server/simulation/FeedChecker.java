@@ -32,7 +32,7 @@ final class FeedChecker {
   /** The bytes of a batch's {@code Ciphertext} and sealed {@code Key}, other than the batch. */
   private static final int DELIVERY_OVERHEAD_LENGTH = 189;
 
-  /** A longer delivery takes two steps of the simulation, and so can be late without a fault. */
+  /** A longer delivery takes two steps, so a client may be unable to prove that it is punctual. */
   int socketBufferLength = Integer.MAX_VALUE;
 
   private final LongSupplier trueClock;
@@ -143,10 +143,14 @@ final class FeedChecker {
           Violation.Kind.WRONG_FEED,
           "batch " + view.getBatchNumber() + " at " + host + " has no model");
     }
-    if (delivery.isLate() && view.getLength() + DELIVERY_OVERHEAD_LENGTH <= socketBufferLength) {
+    long marketTimeNs = sampleMarketTime();
+    boolean isPunctualButUnproven =
+        view.getLength() + DELIVERY_OVERHEAD_LENGTH > socketBufferLength
+            && delivery.getReleaseTimeNs() != 0
+            && marketTimeNs - delivery.getReleaseTimeNs() <= settings.spreadTargetNs();
+    if (delivery.isLate() && !isPunctualButUnproven) {
       lastDegradationTimeNs = trueClock.getAsLong();
     }
-    long marketTimeNs = sampleMarketTime();
     var event = new DeliveryEvent();
     event.setBatch(view, digest);
     event.isLate = delivery.isLate();
