@@ -79,3 +79,17 @@ Five runs in 10 minutes, on the same hosts in no chosen order:
 
 **Does the market recover from a killed leader, ingress and forwarding edge between separate hosts, at the full rate?** On one machine, edges cannot forward this rate. The same 25 roles answer it, before a run at full size.
 The same hosts then give one edge's capacity for participants on other hosts.
+
+One run of `full-scale-faults.toml` with 143 participants, on commit ce2850f7, on the 25 best of 28 hosts. They lacked AVX-512 IFMA, so every participant computed SHA-256.
+It acknowledged 99.79%; the rest was refused as late, mostly in four seconds that had no fault. Latency was 168 / 404 ms at the last participant, and 100 / 267 ms at 90%.
+
+| Killed | Outage | Participants |
+|---|---|---|
+| The leader | 254 ms | All stayed live, at most 413 ms behind |
+| An ingress | 217 ms | All stayed live |
+| A forwarding edge | None | The other edges' stayed live. **Its own 13 fell 11 s behind, and were not live for 27 s** |
+
+Those 13 share the dead edge's host, so they took 13 copies of the feed through one downlink, which gave 443 of the 950 MB/s that they needed. The edge was ready again after 12 s, and the leader had drained it during its warm-up.
+
+Two edges then served five participants each, on ten other hosts, for 12 s. The edge with 6% of steal time sent 392 MB/s, and its participants were 0.1 s behind at the median and 1 s at worst. The one with 34% sent 230 MB/s,
+and its participants fell 3 to 5 s behind. The script ended that run before all recordings had arrived, so the promises were not checked.

@@ -61,7 +61,7 @@ class TimeSynchronizerTest {
     void start() {
       NanoClock monotonicClock =
           () -> originNs + simulation.getTimeNs() + (long) (simulation.getTimeNs() * rateError);
-      network = simulation.createNetwork("node" + index, "node" + index, monotonicClock);
+      network = simulation.createNetwork("host" + index, "host" + index, monotonicClock);
       HostClock host = new HostClock(monotonicClock, this::getHostTimeNs, kernelId);
       mesh = new TimeMesh(network, host, new PeerTable(), members, REPLICA_COUNT, index);
       var synchronizer = new TimeSynchronizer(host, mesh);
@@ -92,7 +92,7 @@ class TimeSynchronizerTest {
   }
 
   private void addNode(int index) {
-    String name = "node" + index;
+    String name = "host" + index;
     var address = InetSocketAddress.createUnresolved(name, 7);
     members.add(new TimeMesh.Member(name, address, Security.PLAIN, index >= FIRST_RELAY_INDEX));
     nodes.add(new Node(index));
@@ -186,7 +186,7 @@ class TimeSynchronizerTest {
     simulation.setDelay(100_000, 20_000);
     startNodes();
     delayLinks(index, outboundUs, inboundUs, jitterUs);
-    simulation.resetConnections("node" + index);
+    simulation.resetConnections("host" + index);
 
     long maxShiftNs = measureMaxShiftNs(60 * SECOND_NS);
     assertTrue(maxShiftNs < 25_000, "maxShiftNs " + maxShiftNs);
@@ -198,8 +198,8 @@ class TimeSynchronizerTest {
   void routeChangeWithUnchangedRoundTripIsOutvotedByOtherPaths() {
     simulation.setDelay(150_000, 20_000);
     startNodes();
-    simulation.setDelay("node3", "node0", 250_000, 20_000);
-    simulation.setDelay("node0", "node3", 50_000, 20_000);
+    simulation.setDelay("host3", "host0", 250_000, 20_000);
+    simulation.setDelay("host0", "host3", 50_000, 20_000);
 
     long maxShiftNs = measureMaxShiftNs(10 * SECOND_NS);
     assertTrue(maxShiftNs < 20_000, "maxShiftNs " + maxShiftNs);
@@ -322,8 +322,8 @@ class TimeSynchronizerTest {
       for (int second = first + 1; second < NODE_COUNT; second++) {
         long delayNs = random.nextLong(100_000, 400_000);
         boolean isForward = random.nextBoolean();
-        simulation.setDelay("node" + first, "node" + second, isForward ? delayNs : 0, 0);
-        simulation.setDelay("node" + second, "node" + first, isForward ? 0 : delayNs, 0);
+        simulation.setDelay("host" + first, "host" + second, isForward ? delayNs : 0, 0);
+        simulation.setDelay("host" + second, "host" + first, isForward ? 0 : delayNs, 0);
       }
     }
     startNodes();
@@ -647,7 +647,7 @@ class TimeSynchronizerTest {
   @CsvSource({"0, 2, 3", "0, 4, 3", "0, 6, 6", "1, 6, 20", "3, 6, 20"})
   void startsAtHostMedianBehindOneWayDelay(int senderIndex, int lastReceiverIndex, long delayMs) {
     for (int index = 0; index <= lastReceiverIndex; index++) {
-      simulation.setDelay("node" + senderIndex, "node" + index, delayMs * MILLISECOND_NS, 20_000);
+      simulation.setDelay("host" + senderIndex, "host" + index, delayMs * MILLISECOND_NS, 20_000);
     }
     startNodes();
     for (Node node : nodes) {
@@ -688,7 +688,7 @@ class TimeSynchronizerTest {
     nodes.getFirst().hostErrorNs += hostStepMs * MILLISECOND_NS;
     simulation.runFor(15 * SECOND_NS);
     pausedNode.originNs -= 3 * MILLISECOND_NS;
-    simulation.resetConnections("node" + pausedNode.index);
+    simulation.resetConnections("host" + pausedNode.index);
     pausedNode.network.setPaused(false);
 
     for (int step = 0; step < 300; step++) {
@@ -825,7 +825,7 @@ class TimeSynchronizerTest {
   }
 
   private void delayLinks(int index, long outboundUs, long inboundUs, long outboundJitterUs) {
-    String name = "node" + index;
+    String name = "host" + index;
     for (TimeMesh.Member peer : members) {
       simulation.setDelay(
           name, peer.name(), (100 + outboundUs) * 1000, (20 + outboundJitterUs) * 1000);
