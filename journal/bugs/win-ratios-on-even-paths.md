@@ -1,4 +1,6 @@
-# Win ratios of 0.45 to 1.89 on even paths
+# Win ratios outside 0.7 to 1.3 on even paths
+
+**Open** for [a small, distant zone](#a-small-distant-zone).
 
 `sweep --case` missed its win ratios of 0.7 to 1.3 for clocks that drift or step (`--seed 3001 --markets 4`). It was not sampling noise: with true offsets, the same
 races gave 0.92 to 1.09. Nor was it the drift or the step. Each clock's residual over time showed two causes.
@@ -48,4 +50,27 @@ while its baseline forms, keeps a change of up to 25 µs, and a growing shift is
 | `drift-logons` | 0.01 to 1.84 | 0.02 to 1.34 | 14, then 3 |
 | `step-logons` | 0.04 to 1.26 | 0.03 to 1.30 | 2, then 2 |
 
-Accuracy did not change. The target is still missed. The lowest clock of `drift-logons` is placed 14 to 22 µs late from the first second on, before it has drifted; the cause was not traced.
+Accuracy did not change.
+
+## A small, distant zone
+
+The lowest clock above is placed 14 to 22 µs late before it drifts. It is in a zone of ten clocks, 255 µs away, and its baseline of 37 µs is corrected by only 11 to 22.
+The fit takes a part of such a zone's mean error for a skew of its path, which has the same probes. So the event is not the cause. On new seeds (42001 to 42024), each clock was
+compared with itself in the same market without events or logons (`even`):
+
+| 120 clocks each | Win ratios | Outside 0.7 to 1.3 | Relative to no event | The 104 in the two near zones |
+|---|---|---|---|---|
+| `drift` | 0.56 to 1.64 | 5 | 0.96 to 1.04 | 0.73 to 1.22 |
+| `drift-logons` | 0.58 to 1.66 | 6 | 0.88 to 1.23 | 0.75 to 1.35 |
+| `step` | 0.51 to 1.56 | 4 | 0.93 to 1.07 | 0.72 to 1.23 |
+| `step-logons` | 0.52 to 1.64 | 4 | 0.87 to 1.07 | 0.73 to 1.25 |
+
+Without any event, 21 of 125 racing clocks in the distant zone are outside the range (0.47 to 1.76), and none of the 1,075 others. With a reference gateway in each zone,
+`drift-logons` has 0.77 to 1.44, with 3 outside.
+
+A smaller part is the logon's. If a drift starts within about 0.3 s of one, the forming baseline takes it for wander, and the clock is up to 14 µs wrong for under 0.5 s.
+
+**Not tried.** Lower prior odds of a distant zone's skew would trade this against `zone-skew`, and need a new [calibration](../calibration.md). Carrying the usual rate between a host's clocks
+across a logon would show the early drift, and needs a new version of the stored record.
+
+**Test.** Two expected failures in `WinRatioTest`.

@@ -43,6 +43,13 @@ public final class BackdatingDetector {
   private int intervalFrameCount;
   private double minAgeNs = Double.POSITIVE_INFINITY;
   private double maxOverlapNs;
+
+  /** The least suspect overlap of the interval's orders that were refused as late. */
+  private double minRefusedOverlapNs = Double.POSITIVE_INFINITY;
+
+  /** The largest such overlap on which {@link #suspectCount} depends. */
+  private double countedRefusedOverlapNs;
+
   private double jitterTailNs;
   private int suspectCount;
   private double recoveryScore;
@@ -68,6 +75,26 @@ public final class BackdatingDetector {
    * @param jitterTailNs how far jitter can exceed its deviation
    */
   void addFrame(long nowNs, double ageNs, double overlapNs, double jitterTailNs) {
+    recordAge(nowNs, ageNs, overlapNs, jitterTailNs);
+    if (isSuspectOverlap(overlapNs)) {
+      maxOverlapNs = Math.max(maxOverlapNs, overlapNs);
+    }
+  }
+
+  /**
+   * Adds an order that was refused as late, with the parameters of {@link #addFrame}. The frame
+   * that an order predates can have closed its slot, so every order with an overlap can be refused.
+   */
+  void addRefusedOrder(long nowNs, double ageNs, double overlapNs, double jitterTailNs) {
+    if (overlapNs > jitterTailNs && overlapNs < maxAgeNs) {
+      recordAge(nowNs, ageNs, overlapNs, jitterTailNs);
+      if (isSuspectOverlap(overlapNs)) {
+        minRefusedOverlapNs = Math.min(minRefusedOverlapNs, overlapNs);
+      }
+    }
+  }
+
+  private void recordAge(long nowNs, double ageNs, double overlapNs, double jitterTailNs) {
     closeDueInterval(nowNs);
     if (Double.isInfinite(minAgeNs)) {
       intervalStartNs = nowNs;
@@ -77,9 +104,10 @@ public final class BackdatingDetector {
     lastOverlapNs = overlapNs - jitterTailNs;
     this.jitterTailNs = jitterTailNs;
     minAgeNs = Math.min(minAgeNs, ageNs);
-    if (overlapNs < maxAgeNs && overlapNs > jitterTailNs + TOLERANCE_NS) {
-      maxOverlapNs = Math.max(maxOverlapNs, overlapNs);
-    }
+  }
+
+  private boolean isSuspectOverlap(double overlapNs) {
+    return overlapNs < maxAgeNs && overlapNs > jitterTailNs + TOLERANCE_NS;
   }
 
   /** Starts a frame, and judges the open interval if it has ended, also if no order follows. */
@@ -96,7 +124,12 @@ public final class BackdatingDetector {
     return excessNs;
   }
 
-  /** Returns the age at sending of the last frame's newest accepted order, or 0. */
+  /** Returns whether a suspect interval counts towards a flag. */
+  public boolean hasSuspectInterval() {
+    return suspectCount > 0;
+  }
+
+  /** Returns the age at sending of the last frame's newest recorded order, or 0. */
   public double getLastAgeNs() {
     return lastAgeNs;
   }
@@ -119,7 +152,29 @@ public final class BackdatingDetector {
     recentOverlapsNs.addValue(minShiftNs);
   }
 
+  /**
+   * An application that stalls between a stamp and its submission also has refused orders with an
+   * overlap. Unlike a backdater, it has other orders that are younger than that overlap.
+   */
+  private void applyRefusedOverlap() {
+    if (excessNs == 0 && minAgeNs + 2 * jitterTailNs + TOLERANCE_NS < countedRefusedOverlapNs) {
+      suspectCount = 0;
+    }
+    double maxShiftNs = minAgeNs;
+    if (suspectCount == 0) {
+      countedRefusedOverlapNs = 0;
+    } else {
+      maxShiftNs = Math.min(maxShiftNs, recentAgesNs.getQuantile(0));
+    }
+    if (maxOverlapNs == 0 && minRefusedOverlapNs <= maxShiftNs + jitterTailNs) {
+      maxOverlapNs = minRefusedOverlapNs;
+      countedRefusedOverlapNs = Math.max(countedRefusedOverlapNs, maxOverlapNs);
+    }
+    minRefusedOverlapNs = Double.POSITIVE_INFINITY;
+  }
+
   private void closeInterval() {
+    applyRefusedOverlap();
     if (minAgeNs < TOLERANCE_NS) {
       suspectCount = 0;
       addRecoveryScore(FRESH_INTERVAL_SCORE);

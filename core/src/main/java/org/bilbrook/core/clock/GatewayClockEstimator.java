@@ -169,6 +169,18 @@ public final class GatewayClockEstimator {
     }
   }
 
+  /** Records the raw stamp of an order that was refused as late, for backdating detection. */
+  public void observeRefusedOrder(long stampNs) {
+    if (wasCaughtUp && estimator.getProbeCount() >= WARM_PROBE_COUNT) {
+      double deviationNs = estimator.jitter.getDeviationNs();
+      backdating.addRefusedOrder(
+          nowNs,
+          (double) (meanReadingNs - stampNs),
+          (double) (previousMeanReadingNs - stampNs) - deviationNs,
+          getExtentNs() - deviationNs);
+    }
+  }
+
   /**
    * Records whether the frame left orders unsent for lack of room. The next probe's orders then
    * predate this one without being backdated.

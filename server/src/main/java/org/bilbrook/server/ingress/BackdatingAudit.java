@@ -7,23 +7,23 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import org.bilbrook.core.clock.BackdatingDetector;
 
 /**
- * Obtains evidence for the {@link BackdatingDetector} of a gateway with sparse orders.
+ * Obtains evidence for the {@link BackdatingDetector} of a gateway with few orders.
  *
  * <p>The evidence is a frame between an order's stamp and its submission, which is rare if frames
- * are far apart. An audit shortens the frame interval for a few orders. It is due after one such
- * frame, or after orders that were old although they were sent at once. See
- * journal/bugs/quiet-backdater.md.
+ * are far apart. An audit shortens the frame interval for a few orders. It is due after a second
+ * such frame. With sparse orders it is due after the first, or after orders that were old although
+ * they were sent at once. See journal/bugs/quiet-backdater.md.
  */
 final class BackdatingAudit {
   /** The frame interval during an audit. */
   private static final long FRAME_INTERVAL_NS = MICROSECONDS.toNanos(150);
 
-  /** At a longer frame interval, too few stamps predate a frame to start an audit soon. */
-  private static final long MAX_PASSIVE_INTERVAL_NS = MILLISECONDS.toNanos(1);
+  /** From this frame interval, too few stamps predate a frame to start an audit soon. */
+  private static final long MIN_IMMEDIATE_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
   private static final long MAX_DURATION_NS = SECONDS.toNanos(2);
 
-  /** More frequent orders give enough evidence by themselves. */
+  /** A gateway with more frequent orders is audited only after a suspect interval. */
   private static final long MIN_SPARSE_GAP_NS = MILLISECONDS.toNanos(20);
 
   /** An audit would see no order that is less frequent. */
@@ -31,7 +31,7 @@ final class BackdatingAudit {
 
   private static final int SMOOTHING_FRAME_COUNT = 8;
 
-  /** This many successive frames with orders make an audit due, or pass it. */
+  /** This many frames with orders make an audit due, or pass it. */
   private static final int DECISIVE_FRAME_COUNT = 3;
 
   private boolean hasOrders;
@@ -44,14 +44,18 @@ final class BackdatingAudit {
 
   private double suspectAgeNs;
   private int oldFrameCount;
-  private int cleanFrameCount;
+
+  /** Continues after an audit that has expired, so that rare orders can pass one too. */
+  private double cleanFrameCount;
+
   private long endTimeNs;
   private boolean isActive;
 
   /**
    * Records a frame with orders, after {@code detector} has, and returns whether an audit is due.
    */
-  boolean recordFrame(BackdatingDetector detector, boolean wasSentAtOnce, long nowNs) {
+  boolean recordFrame(
+      BackdatingDetector detector, boolean wasSentAtOnce, long announcedIntervalNs, long nowNs) {
     long gapNs = hasOrders ? Math.min(nowNs - lastOrderTimeNs, MAX_SPARSE_GAP_NS) : 0;
     hasOrders = true;
     lastOrderTimeNs = nowNs;
@@ -62,10 +66,16 @@ final class BackdatingAudit {
     boolean wasActive = isActive;
     double ageNs = detector.getLastAgeNs();
     if (isActive) {
-      cleanFrameCount =
-          detector.getLastOverlapNs() > BackdatingDetector.TOLERANCE_NS ? 0 : cleanFrameCount + 1;
-      if (cleanFrameCount == DECISIVE_FRAME_COUNT || detector.getExcessNs() > 0) {
+      // A late frame shortens or hides a backdater's overlap, so an old order without one counts
+      // half.
+      if (detector.getLastOverlapNs() > BackdatingDetector.TOLERANCE_NS) {
+        cleanFrameCount = 0;
+      } else if (detector.getLastOverlapNs() <= 0 && announcedIntervalNs <= FRAME_INTERVAL_NS) {
+        cleanFrameCount += ageNs > 2 * BackdatingDetector.TOLERANCE_NS ? 0.5 : 1;
+      }
+      if (cleanFrameCount >= DECISIVE_FRAME_COUNT || detector.getExcessNs() > 0) {
         isActive = false;
+        cleanFrameCount = 0;
         explainedAgeNs = detector.getExcessNs() > 0 ? 0 : suspectAgeNs;
       }
     } else if (wasSentAtOnce) {
@@ -75,7 +85,7 @@ final class BackdatingAudit {
       // A delay that has ended explains nothing.
       explainedAgeNs -= Math.max(0, explainedAgeNs - Math.max(0, ageNs)) / SMOOTHING_FRAME_COUNT;
     }
-    return isSparse
+    return (isSparse || (detector.hasSuspectInterval() && detector.getLastOverlapNs() > 0))
         && !wasActive
         && gapNs < MAX_SPARSE_GAP_NS
         && detector.getExcessNs() == 0
@@ -84,7 +94,7 @@ final class BackdatingAudit {
 
   /** Returns whether each order is to be sent at once, given the market's {@code intervalNs}. */
   boolean needsImmediateFrames(long intervalNs) {
-    return isSparse && intervalNs > MAX_PASSIVE_INTERVAL_NS;
+    return isSparse && intervalNs >= MIN_IMMEDIATE_INTERVAL_NS;
   }
 
   /** Returns the frame interval to announce instead of {@code intervalNs}. */
@@ -100,7 +110,6 @@ final class BackdatingAudit {
     isActive = true;
     endTimeNs = nowNs + MAX_DURATION_NS;
     oldFrameCount = 0;
-    cleanFrameCount = 0;
   }
 
   /** Ends an audit that has reached its maximum duration, without a result. */

@@ -226,7 +226,7 @@ final class FramePacer {
   /** Records a frame with orders. A worker audits one gateway at a time, to limit the cost. */
   void recordStamps(SessionPace pace, BackdatingDetector detector, long nowNs) {
     boolean wasSentAtOnce = pace.announcedLingerNs <= BACKDATER_LINGER_NS;
-    if (pace.audit.recordFrame(detector, wasSentAtOnce, nowNs)) {
+    if (pace.audit.recordFrame(detector, wasSentAtOnce, pace.announcedIntervalNs, nowNs)) {
       latestAudit.expireAudit(nowNs);
       if (!latestAudit.isActive()) {
         latestAudit = pace.audit;

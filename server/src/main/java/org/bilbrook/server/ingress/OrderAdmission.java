@@ -252,6 +252,9 @@ final class OrderAdmission {
         acceptOrders(
             session, frame, count, runOffset, position - runOffset, minOffsetNs, maxOffsetNs);
       } else {
+        if (reason == RefusalReason.WINDOW_CLOSED && session.hasWatermark) {
+          session.estimator.observeRefusedOrder(frame.baseStampNs + maxOffsetNs);
+        }
         refuseOrders(session, count, reason);
       }
     }

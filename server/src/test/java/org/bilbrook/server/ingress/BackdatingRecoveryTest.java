@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,7 +79,6 @@ class BackdatingRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/refused-orders-hide-backdating.md")
   void flagsGatewayWhoseOverlappingOrdersAreAllRefused() {
     flagGateway(1, 4, 500, 3);
   }
