@@ -13,6 +13,8 @@ from bilbrook.gateway_messages import (
 )
 from bilbrook.outcome_receiver import OutcomesExpiredError
 from bilbrook.participant import Delivery, FeedPosition, read_feed
+from bilbrook.recorder import Recorder
+from bilbrook.recording import RecordingError, read_recording
 from bilbrook.relay_session import HistoryChangedError
 from bilbrook.results import Label, MissingResultError
 from bilbrook.wire import ServiceError
@@ -33,8 +35,11 @@ __all__ = [
     "Outcome",
     "OutcomesExpiredError",
     "Record",
+    "Recorder",
+    "RecordingError",
     "Refusal",
     "RefusalReason",
     "ServiceError",
     "read_feed",
+    "read_recording",
 ]

@@ -3,7 +3,7 @@
 import contextlib
 import time
 from collections.abc import AsyncGenerator, Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from bilbrook.batch import Batch, Record, compute_hash, decode_batch
@@ -34,12 +34,36 @@ class Delivery:
 
     `records` omits those that precede the start, and has the payloads and labels of the private
     results that this firm can read. With `topics`, it has only those and the topics' results.
+    `encoded_model` is the model in force, unless the feed has none or it has expired.
     """
 
     batch: Batch
     is_late: bool
     position: FeedPosition
     records: tuple[Record, ...]
+    is_results_only: bool = False
+    encoded_model: bytes = field(default=b"", repr=False)
+    encoded_batch: bytes = field(default=b"", repr=False)
+    encoded_results: bytes = field(default=b"", repr=False)
+
+
+class _ModelTracker:
+    """Follows the model in force, which at the start of a session precedes the stream."""
+
+    def __init__(self) -> None:
+        self._version = 0
+        self._encoded_model = b""
+
+    def attach_model(self, delivery: Delivery, session: RelaySession) -> Delivery:
+        batch = delivery.batch
+        if batch.model_version != self._version:
+            source = batch
+            if not batch.encoded_model and session.model_batch:
+                source, session.model_batch = decode_batch(session.model_batch), None
+            self._version = batch.model_version
+            is_source = source.batch_number == batch.model_version
+            self._encoded_model = source.encoded_model if is_source else b""
+        return replace(delivery, encoded_model=self._encoded_model)
 
 
 class _ResultView:
@@ -88,13 +112,16 @@ async def read_feed(
     topics: Collection[str] | None = None,
     from_snapshot: bool = False,
     includes_events: bool = False,
+    includes_ordering: bool = False,
     timeout_s: float = 30,
 ) -> AsyncGenerator[Delivery, None]:
     """Yields every batch in order: after `position`, from `from_sequence`, or from the live end.
 
     `topics` limits the feed to their results and the private ones. `from_snapshot` starts each at
     its latest complete snapshot, or without one at its first result. With `includes_events`, the
-    feed starts with the batches of market events that precede its first record.
+    feed starts with the batches of market events that precede its first record. With
+    `includes_ordering`, a firm with only the role `results` also gets the models, and the orders
+    with empty payloads, which it needs for a recording.
 
     It changes relays by itself. It raises TimeoutError if none supplies the feed for `timeout_s`,
     ServiceError for bad credentials or a position beyond either end of the log, and its subclass
@@ -116,6 +143,7 @@ async def read_feed(
     start_sequence = _LATEST_SNAPSHOTS if from_snapshot else from_sequence or 0
     has_started = includes_events or position is not None
     view = _ResultView(credentials.firm, topics is not None, position)
+    models = _ModelTracker()
     start_batch_numbers_by_epoch: dict[int, int] = {}
     # None from a batch or a confirmed live end until the next failure or stall.
     deadline: float | None = time.monotonic() + timeout_s
@@ -124,7 +152,7 @@ async def read_feed(
         return position and (position.next_batch_number, position.hash)
 
     with contextlib.closing(
-        RelayConnector(credentials, get_subscription, timeout_s, encoded_topics)
+        RelayConnector(credentials, get_subscription, timeout_s, encoded_topics, includes_ordering)
     ) as connector:
         while True:
             deadline = deadline or time.monotonic() + timeout_s
@@ -165,6 +193,7 @@ async def read_feed(
                     if batch and batch[0].batch_number >= subscription[0]:
                         delivery = _verify_delivery(session, *batch, position, start_sequence)
                         delivery = view.attach_results(delivery, batch[0], start_sequence)
+                        delivery = models.attach_model(delivery, session)
                         position = delivery.position
                         has_started |= session.is_results_only or bool(delivery.batch.records)
                         if has_started:
@@ -225,4 +254,7 @@ def _verify_delivery(
         session.is_late(key),
         FeedPosition(batch.batch_number + 1, next_sequence, session.epoch, key.hash),
         batch.records[max(0, start_sequence - batch.first_sequence) :],
+        session.is_results_only,
+        encoded_batch=plaintext,
+        encoded_results=key.results,
     )

@@ -31,7 +31,7 @@ VERSION = 4
 _LOGON, _REJECT, _ATTACH, _CIPHERTEXT, _KEY, _HEARTBEAT, _PROGRESS = 1, 3, 4, 5, 6, 7, 8
 _LOCATE, _LOCATE_REPLY, _SUBSCRIBE, _SEALED, _SELECT_TOPICS = 9, 10, 11, 12, 14
 _UNAVAILABLE, _TOO_MANY_CONNECTIONS, _BEYOND_END, _HISTORY_CHANGED = 1, 5, 7, 8
-_OPTION_STANDBY = 2
+_OPTION_STANDBY, _OPTION_ORDERING = 2, 4
 _FLAG_LATE, _FLAG_HOLD, _FLAG_REPLAYED, _FLAG_MODEL_ONLY, _FLAG_NO_LEADER = 1, 2, 8, 16, 32
 _KEY_FORMAT = "24xqQqii16s32sBi"
 _HEARTBEAT_FORMAT = "24xBq"
@@ -78,8 +78,11 @@ class Key:
         return bool(self.flags & _FLAG_REPLAYED)
 
 
-def encode_logon(firm: str, token: str, is_standby: bool = False) -> bytes:
-    block = struct.pack("<HB", VERSION, _OPTION_STANDBY if is_standby else 0)
+def encode_logon(
+    firm: str, token: str, is_standby: bool = False, includes_ordering: bool = False
+) -> bytes:
+    options = _OPTION_STANDBY * is_standby | _OPTION_ORDERING * includes_ordering
+    block = struct.pack("<HB", VERSION, options)
     return encode_feed_message(_LOGON, block, encode_text(firm) + encode_text(token))
 
 
@@ -101,6 +104,8 @@ class RelaySession:
     def __init__(self, encoded_topics: bytes | None = None) -> None:
         # An i64 for each topic, once the latest snapshots are located.
         self.topic_starts = b""
+        # The batch with the model that is in force at the subscription, until a reader takes it.
+        self.model_batch: bytes | None = None
         self._encoded_topics = encoded_topics
         self.epoch = 0
         self.is_results_only = False
@@ -306,7 +311,10 @@ class RelaySession:
             ):
                 raise self._create_ciphertext_error()
             if key.flags & _FLAG_MODEL_ONLY:
-                self._ciphertexts.pop(key.batch_number, None)
+                if ciphertext := self._ciphertexts.pop(key.batch_number, None):
+                    self.model_batch = ciphertext.decrypt_batch(key.key, key.digest)
+                    if self.model_batch is None:
+                        raise self._create_ciphertext_error()
             else:
                 self._keys[key.batch_number] = key
 

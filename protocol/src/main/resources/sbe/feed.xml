@@ -24,6 +24,7 @@
     <set name="LogonOptions" encodingType="uint8">
       <choice name="sessionTag" description="The client prefers a session tag to the SHA-256 digest">0</choice>
       <choice name="standby" description="The connection gets ServerStatus messages, and has no session until StartSession">1</choice>
+      <choice name="ordering" description="A results-only session also gets the models, and the orders without their payloads">2</choice>
     </set>
     <enum name="Status" encodingType="uint8">
       <validValue name="OK">0</validValue>
@@ -112,6 +113,8 @@
     <field name="isPreferred" id="1" type="uint8" description="1 if the client would return to this relay"/>
   </sbe:message>
   <sbe:message name="SelectTopics" id="14" description="Before Locate and Subscribe. Followed by the topics to which it limits the session, each a u8 length and UTF-8"/>
+  <sbe:message name="RequestCheckpoint" id="15" description="With or without a session. Followed by a CheckpointRequest"/>
+  <sbe:message name="SignedCheckpoint" id="19" description="Followed by a Checkpoint. From a replica, it precedes the FetchEnd"/>
 
   <sbe:message name="Endpoints" id="16" description="Relay to participant: after the logon, and when the topology changes">
     <data name="endpoints" id="1" type="text" description="Lines of node, zone, host and port"/>
@@ -207,7 +210,7 @@
   <sbe:message name="StripePosition" id="30" description="To each parent, which drops earlier stripes that still wait">
     <field name="firstNeededBatchNumber" id="1" type="int64"/>
   </sbe:message>
-  <sbe:message name="FetchRequest" id="28" description="From a relay to a replica or another edge relay. For the sequence -1, followed by topics">
+  <sbe:message name="FetchRequest" id="28" description="From a relay to a replica or another edge relay. For the sequence -1, followed by topics, and for -2 by a CheckpointRequest">
     <field name="epoch" id="1" type="int64"/>
     <field name="fromBatchNumber" id="2" type="int64" description="0 only locates sequence"/>
     <field name="lastBatchNumber" id="3" type="int64"/>

@@ -54,6 +54,11 @@ interface BatchCursor extends Closeable {
     return OptionalLong.empty();
   }
 
+  /** Returns whether the batches lack the orders' payloads and the tie seeds. */
+  default boolean isOrderingOnly() {
+    return false;
+  }
+
   /** Returns the current batch's model, or empty if retention has deleted it. Does not move. */
   Optional<Model> readModel() throws IOException;
 }

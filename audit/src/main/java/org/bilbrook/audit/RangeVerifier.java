@@ -2,6 +2,8 @@ package org.bilbrook.audit;
 
 import java.io.IOException;
 import java.util.Optional;
+import org.agrona.collections.Hashing;
+import org.agrona.collections.Long2LongHashMap;
 import org.bilbrook.audit.OrderVerifier.Difference;
 import org.bilbrook.audit.OrderVerifier.Result;
 import org.bilbrook.core.ordering.BatchOrderer;
@@ -86,7 +88,7 @@ final class RangeVerifier {
           "expected batch %d with first sequence number %d"
               .formatted(expectedBatchNumber, expectedSequence));
     }
-    if (batch.getPreviousHash() != expectedHash) {
+    if (!cursor.isOrderingOnly() && batch.getPreviousHash() != expectedHash) {
       return createDifference(
           batch,
           0,
@@ -144,7 +146,11 @@ final class RangeVerifier {
       maxKeyNs = Math.max(maxKeyNs, sortKeyNs);
       entries[i] = BatchOrderer.packEntry(sortKeyNs - baseTimeNs, gatewayId);
     }
-    orderer.orderKeys(entries, count, prepared, baseTimeNs, batch.getTieSeed());
+    if (cursor.isOrderingOnly()) {
+      orderWithGivenTies(count, prepared);
+    } else {
+      orderer.orderKeys(entries, count, prepared, baseTimeNs, batch.getTieSeed());
+    }
     for (int i = 0; i < count; i++) {
       int gatewayId = BatchOrderer.getGatewayId(entries[i]);
       long timeNs =
@@ -158,6 +164,15 @@ final class RangeVerifier {
       }
     }
     return Optional.empty();
+  }
+
+  /** Without the tie seed, any draw for the exact ties is valid. */
+  private void orderWithGivenTies(int count, PreparedModel prepared) {
+    var firstIndexes = new Long2LongHashMap(2 * count, Hashing.DEFAULT_LOAD_FACTOR, -1);
+    for (int i = count - 1; i >= 0; i--) {
+      firstIndexes.put(entries[i], i);
+    }
+    orderer.orderKeysWithTieRanks(entries, count, prepared, firstIndexes::get);
   }
 
   private static Optional<Difference> createDifference(BatchView batch, int index, String reason) {

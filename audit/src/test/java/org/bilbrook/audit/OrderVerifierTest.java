@@ -48,6 +48,24 @@ class OrderVerifierTest {
     assertEquals(new Result(26, 26 * ORDERS_PER_BATCH, 2, 0, Optional.empty()), verifyFile());
   }
 
+  /** With keys at multiples of 100 ns, about a quarter of the orders are in exact ties. */
+  @Test
+  void acceptsTheOrderingFeedWithoutItsTieSeeds() throws IOException {
+    history.extractOrdering();
+    history.writeRecording(file);
+
+    assertEquals(new Result(40, 40 * ORDERS_PER_BATCH, 4, 0, Optional.empty()), verifyFile());
+  }
+
+  @Test
+  void findsAnExchangedPairInTheOrderingFeed() throws IOException {
+    history.exchangeRecords(7, 20, 30);
+    history.extractOrdering();
+    history.writeRecording(file);
+
+    assertEquals(getFirstSequence(7) + 20, verifyFile().difference().orElseThrow().sequence());
+  }
+
   @Test
   void namesTheFirstOfTwoExchangedPairs() throws IOException {
     history.exchangeRecords(7, 20, 30);

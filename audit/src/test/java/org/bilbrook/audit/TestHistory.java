@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.recording.FeedRecordingWriter;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.PathEvidence;
@@ -18,6 +19,9 @@ import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.Model;
+import org.bilbrook.protocol.ResultList;
+import org.bilbrook.protocol.feed.ResultsExtractor;
+import org.bilbrook.transport.TestCertificates;
 
 /** A valid history of dense batches from skewed clocks, each batch ending with one result. */
 final class TestHistory {
@@ -29,6 +33,8 @@ final class TestHistory {
   /** The last format of a log entry with an i32 stamp offset for each order. */
   static final int FIXED_STAMPS_VERSION = 3;
 
+  static final TestCertificates CERTIFICATES = new TestCertificates();
+
   private static final int GATEWAY_COUNT = 12;
   private static final int BATCH_SPAN_NS = 20_000;
   private static final int DECLARED_BOUND_NS = 100_000;
@@ -37,6 +43,7 @@ final class TestHistory {
   private final List<Model> models = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final BatchOrderer orderer = new BatchOrderer();
+  private boolean isOrderingOnly;
 
   TestHistory() {
     PreparedModel model = PreparedModel.createInitial();
@@ -57,6 +64,20 @@ final class TestHistory {
   BatchView getBatch(int batchNumber) {
     byte[] bytes = batches.get(batchNumber - 1);
     return new BatchView().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
+  }
+
+  Model getModel(int batchNumber) {
+    return models.get(batchNumber - 1);
+  }
+
+  /** Replaces each batch by that of the ordering feed. */
+  void extractOrdering() {
+    isOrderingOnly = true;
+    var buffer = new UnsafeBuffer(new byte[8192]);
+    for (int number = 1; number <= BATCH_COUNT; number++) {
+      int length = new ResultsExtractor().extractOrdering(getBatch(number), buffer);
+      batches.set(number - 1, Arrays.copyOf(buffer.byteArray(), length));
+    }
   }
 
   void editBatch(int batchNumber, Consumer<UnsafeBuffer> edit) {
@@ -96,8 +117,9 @@ final class TestHistory {
 
   Path writeRecording(Path file, IntStream batchNumbers) throws IOException {
     try (var writer = new FeedRecordingWriter(file)) {
+      writer.appendDescription(isOrderingOnly, CERTIFICATES.getCaCertificate());
       for (int batchNumber : batchNumbers.toArray()) {
-        writer.appendBatch(getBatch(batchNumber), models.get(batchNumber - 1));
+        writer.appendBatch(getBatch(batchNumber), getModel(batchNumber), ResultList.NO_RECORDS);
       }
     }
     return file;

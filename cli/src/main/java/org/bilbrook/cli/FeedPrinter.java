@@ -144,8 +144,10 @@ final class FeedPrinter {
     if (!hasTopics) {
       int endIndex =
           Math.clamp(toSequence - batch.getFirstSequence() + 1, 0, batch.getRecordCount());
-      printRecords(
-          batch, delivery.getResults(), delivery.getStartIndex(), endIndex, delivery.isLate());
+      // A results-only feed has orders only for its recording.
+      int startIndex =
+          Math.max(delivery.getStartIndex(), delivery.isResultsOnly() ? batch.getOrderCount() : 0);
+      printRecords(batch, delivery.getResults(), startIndex, endIndex, delivery.isLate());
       return;
     }
     for (ResultCursor result = delivery.getResults();

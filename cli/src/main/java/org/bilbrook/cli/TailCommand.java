@@ -1,7 +1,6 @@
 package org.bilbrook.cli;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import org.bilbrook.audit.FeedRecordingWriter;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.client.participant.FeedException;
@@ -17,6 +15,7 @@ import org.bilbrook.client.participant.FeedListener;
 import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.client.recording.SignedRecorder;
 import org.bilbrook.protocol.BatchView;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,7 +75,8 @@ final class TailCommand implements Callable<Integer> {
   @Option(
       names = "--record",
       paramLabel = "FILE",
-      description = "Also write whole batches and their models to a file that 'verify' reads.")
+      description =
+          "Also write whole batches and the exchange's signatures to a file for 'verify'.")
   private @Nullable Path recordingFile;
 
   @Option(
@@ -100,10 +100,14 @@ final class TailCommand implements Callable<Integer> {
     }
     ParticipantSettings settings = createSettings();
     Credentials credentials = Credentials.load(credentialsFile);
-    try (var output = new Output(recordingFile)) {
+    try (var output =
+        new Output(
+            recordingFile == null
+                ? null
+                : new SignedRecorder(credentials, recordingFile, timeout))) {
       ParticipantClient client = ParticipantClient.start(credentials, settings, output);
-      // Ctrl-C must not leave the end of the recording in a buffer.
-      Runtime.getRuntime().addShutdownHook(new Thread(output::close));
+      // Ctrl-C must not leave the end of the recording unsigned.
+      Runtime.getRuntime().addShutdownHook(new Thread(output::closeAtShutdown));
       try {
         CompletableFuture.anyOf(output.liveEnd, output.completion).get();
         // In an idle market, no batch shows that --to has already passed.
@@ -126,6 +130,7 @@ final class TailCommand implements Callable<Integer> {
             .withStartSequence(fromSequence == null ? ParticipantSettings.LIVE_END : fromSequence)
             .withConnectTimeout(timeout);
     settings = isPrintingEvents ? settings.withEvents() : settings;
+    settings = recordingFile == null ? settings : settings.withOrdering();
     List<String> names =
         topics == null ? List.of() : topics.stream().filter(topic -> !topic.isEmpty()).toList();
     if (isFromSnapshot && (names.isEmpty() || fromSequence != null)) {
@@ -135,7 +140,7 @@ final class TailCommand implements Callable<Integer> {
       return settings;
     }
     if (recordingFile != null) {
-      throw new IllegalArgumentException("--record needs the full feed, and excludes --topics");
+      throw new IllegalArgumentException("--record needs whole batches, and excludes --topics");
     }
     settings = settings.withTopics(names);
     return isFromSnapshot ? settings.withStartAtLatestSnapshot() : settings;
@@ -146,10 +151,10 @@ final class TailCommand implements Callable<Integer> {
     final CompletableFuture<Boolean> liveEnd = new CompletableFuture<>();
     volatile boolean hasUnrecordedBatch;
     private final FeedPrinter printer = new FeedPrinter(format, System.out, topics != null);
-    private @Nullable FeedRecordingWriter recording;
+    private @Nullable SignedRecorder recording;
 
-    Output(@Nullable Path file) throws IOException {
-      recording = file == null ? null : new FeedRecordingWriter(file);
+    Output(@Nullable SignedRecorder recording) throws IOException {
+      this.recording = recording;
     }
 
     @Override
@@ -160,6 +165,9 @@ final class TailCommand implements Callable<Integer> {
       BatchView batch = delivery.getBatch();
       try {
         recordBatch(delivery);
+        if (completion.isDone()) {
+          return;
+        }
         if (isPrintingEvents && delivery.getStartIndex() == 0) {
           printer.printEvents(batch);
         }
@@ -193,21 +201,26 @@ final class TailCommand implements Callable<Integer> {
     }
 
     @Override
-    public synchronized void close() {
-      try (FeedRecordingWriter _ = recording) {
+    public synchronized void close() throws IOException {
+      try (SignedRecorder _ = recording) {
         recording = null;
+      }
+    }
+
+    /** Stops the output first, which would otherwise continue beyond the recording. */
+    synchronized void closeAtShutdown() {
+      completion.complete(true);
+      try {
+        close();
       } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        System.err.println("bilbrook: " + e.getMessage());
       }
     }
 
     /** A batch whose model has expired cannot be verified, so the recording starts after it. */
     private synchronized void recordBatch(Delivery delivery) throws IOException {
-      if (recording != null && delivery.getBatch().getModelVersion() == 0) {
-        throw new IOException("--record needs the full feed, but this firm receives only results");
-      }
       if (recording != null && delivery.hasModel()) {
-        recording.appendBatch(delivery.getBatch(), delivery.getModel());
+        recording.recordDelivery(delivery);
       } else if (recording != null && !hasUnrecordedBatch) {
         hasUnrecordedBatch = true;
         System.err.println(

@@ -1,12 +1,19 @@
 package org.bilbrook.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.bilbrook.audit.CheckpointVerifier;
 import org.bilbrook.audit.HistorySource;
 import org.bilbrook.audit.OrderVerifier;
 import org.bilbrook.audit.SequenceRange;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.protocol.feed.Checkpoint;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -14,12 +21,15 @@ import picocli.CommandLine.Parameters;
 /** Recomputes the order of a history and names the first difference. */
 @Command(
     name = "verify",
-    description = "Recompute the whole order from published data and name the first difference.",
+    description = {
+      "Recompute the whole order from published data and name the first difference.",
+      "For a recording, also check the exchange's signatures."
+    },
     exitCodeListHeading = "Exit status:%n",
     exitCodeList = {
       "0:the order matches",
-      "1:there is a difference",
-      "2:unreadable or incomplete input"
+      "1:there is a difference, or the recording was edited",
+      "2:unreadable, incomplete or partly unsigned input"
     })
 final class VerifyCommand implements Callable<Integer> {
   @Parameters(
@@ -35,8 +45,19 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Most threads to use (default: ${DEFAULT-VALUE}).")
   private int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
 
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      description =
+          "The exchange's CA, as a certificate or in a credentials file. A recording must be signed"
+              + " under it; default: the CA that the recording names.")
+  private @Nullable Path caFile;
+
   @Override
   public Integer call() throws IOException {
+    if (caFile != null && Files.isDirectory(source)) {
+      throw new IllegalArgumentException("--ca needs a recording, but " + source + " is a log");
+    }
     CompletenessCheck completeness = CompletenessCheck.awaitMarker(source);
     return RetainedHistory.readHistory(() -> verifySource(completeness));
   }
@@ -53,11 +74,16 @@ final class VerifyCommand implements Callable<Integer> {
     System.out.printf(
         "Verified %,d orders in %,d batches, which carry %,d models.%n",
         result.orderCount(), result.batchCount(), result.modelCount());
+    Optional<CheckpointVerifier.Result> signatures =
+        Files.isDirectory(source) ? Optional.empty() : Optional.of(verifySignatures());
     if (result.difference().isPresent()) {
       OrderVerifier.Difference difference = result.difference().get();
       System.out.printf(
           "First difference at sequence number %d in batch %d: %s.%n",
           difference.sequence(), difference.batchNumber(), difference.reason());
+      return 1;
+    }
+    if (signatures.flatMap(CheckpointVerifier.Result::edit).isPresent()) {
       return 1;
     }
     completeness.checkEnd(
@@ -70,10 +96,54 @@ final class VerifyCommand implements Callable<Integer> {
     if (result.batchCount() == 0 && entriesInDoubt.isEmpty()) {
       throw new IOException(source + " holds no batch to verify");
     }
+    if (signatures.isPresent()) {
+      requireSignatures(signatures.get());
+    }
     System.out.println("No difference.");
     if (entriesInDoubt.isPresent()) {
       throw new IOException(source + " is only partly verified, because " + entriesInDoubt.get());
     }
     return 0;
+  }
+
+  /** Checks the recording's checkpoints, and prints the result. */
+  private CheckpointVerifier.Result verifySignatures() throws IOException {
+    CheckpointVerifier.Result result =
+        CheckpointVerifier.verifyRecording(source, caFile == null ? null : loadCa(caFile));
+    if (result.isOrderingOnly()) {
+      System.out.println("It has no order payloads, and no seed to check the draw of exact ties.");
+    }
+    if (result.edit().isPresent()) {
+      System.out.println("The recording was edited: " + result.edit().get() + ".");
+    } else if (result.caCertificate().isPresent()) {
+      System.out.printf(
+          "Verified %,d checkpoints and %,d private results under %s.%n",
+          result.checkpointCount(),
+          result.privateResultCount(),
+          result.caCertificate().get().getSubjectX500Principal());
+      if (caFile == null) {
+        System.out.println("The recording itself names that CA. For a proof, add --ca.");
+      }
+    } else if (result.unsignedBatchCount() > 0) {
+      System.out.println("Its format has no checkpoints, so an edit is not detected.");
+    }
+    return result;
+  }
+
+  private void requireSignatures(CheckpointVerifier.Result result) throws IOException {
+    if (result.unsignedBatchCount() > 0 && (caFile != null || result.caCertificate().isPresent())) {
+      throw new IOException(
+          "the last %,d batches of %s are unsigned: its recorder still runs or was killed, or they were edited"
+              .formatted(result.unsignedBatchCount(), source));
+    }
+  }
+
+  private static X509Certificate loadCa(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    try {
+      return Checkpoint.decodeCertificate(bytes, 0, bytes.length);
+    } catch (CertificateException e) {
+      return Credentials.load(file).caCertificate();
+    }
   }
 }

@@ -132,21 +132,6 @@ class FeedClusterTest {
   }
 
   @Test
-  void resultsFeedIsNeitherRecordedNorVerified() throws Exception {
-    Credentials press =
-        addFirm(new FirmSpec("press", Set.of(FirmRole.RESULTS), 0, Firm.NO_RATE_LIMIT));
-    Path file = Files.writeString(directory.resolve("press"), press.toFileText());
-    Path recording = directory.resolve("results");
-
-    assertEquals(
-        new CommandResult(
-            2, "bilbrook: --record needs the full feed, but this firm receives only results\n"),
-        runCommand(
-            "tail", "--credentials", file, "--from=1", "--no-follow", "--record", recording));
-    assertEquals(2, runCommand("verify", recording).exitStatus());
-  }
-
-  @Test
   void enginePublishesEachTradeOnceAcrossKillsOfItselfAndTheLeader() throws Exception {
     var roles = Set.of(FirmRole.PUBLISHER, FirmRole.PARTICIPANT);
     Credentials credentials = addFirm(new FirmSpec("engine", roles, 1, Firm.NO_RATE_LIMIT));

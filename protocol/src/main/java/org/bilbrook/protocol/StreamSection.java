@@ -115,6 +115,16 @@ public final class StreamSection {
     return topic;
   }
 
+  /** Advances to the result {@code sequence}, and returns whether it has {@code commitment}. */
+  public boolean findCommitment(long sequence, byte[] commitment) {
+    while (next()) {
+      if (getSequence() == sequence) {
+        return hasCommitment(commitment);
+      }
+    }
+    return false;
+  }
+
   /** Returns whether the result is private, and has {@code commitment}. */
   public boolean hasCommitment(byte[] commitment) {
     boolean isEqual = isPrivate();

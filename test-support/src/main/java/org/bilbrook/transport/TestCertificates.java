@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -20,6 +21,14 @@ public final class TestCertificates {
 
   private final KeyPair caKeys = generateKeys();
   private final String caPem = issueCertificate(CA_NAME, caKeys);
+
+  public X509Certificate getCaCertificate() {
+    try {
+      return TlsMaterial.parseCertificates(caPem)[0];
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
 
   public TlsMaterial createAnonymousMaterial() {
     return TlsMaterial.fromPem(caPem);

@@ -14,6 +14,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
@@ -36,20 +37,25 @@ public final class TlsMaterial {
   // The key store exists only in memory.
   private static final char[] KEY_STORE_PASSWORD = {};
 
+  private record Identity(String name, X509Certificate certificate, PrivateKey key) {}
+
   private final SSLContext context;
-  private final @Nullable String name;
+  private final @Nullable Identity identity;
   private final MembershipClaims claims;
   private final PeerLocator locator;
 
-  private TlsMaterial(SSLContext context, @Nullable String name) {
-    this(context, name, MembershipClaims.NONE, PeerLocator.FIXED);
+  private TlsMaterial(SSLContext context, @Nullable Identity identity) {
+    this(context, identity, MembershipClaims.NONE, PeerLocator.FIXED);
   }
 
   private TlsMaterial(
-      SSLContext context, @Nullable String name, MembershipClaims claims, PeerLocator locator) {
+      SSLContext context,
+      @Nullable Identity identity,
+      MembershipClaims claims,
+      PeerLocator locator) {
     this.locator = locator;
     this.context = context;
-    this.name = name;
+    this.identity = identity;
     this.claims = claims;
   }
 
@@ -73,7 +79,8 @@ public final class TlsMaterial {
       var factory = KeyManagerFactory.getInstance("SunX509");
       factory.init(keyStore, KEY_STORE_PASSWORD);
       return new TlsMaterial(
-          createContext(caCertificatePem, factory.getKeyManagers()), getCommonName(chain[0]));
+          createContext(caCertificatePem, factory.getKeyManagers()),
+          new Identity(getCommonName(chain[0]), chain[0], key));
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException("invalid TLS material: " + e.getMessage(), e);
     }
@@ -90,17 +97,27 @@ public final class TlsMaterial {
 
   /** Returns a copy whose handshakes with other nodes offer and check {@code newClaims}. */
   public TlsMaterial withClaims(MembershipClaims newClaims) {
-    return new TlsMaterial(context, name, newClaims, locator);
+    return new TlsMaterial(context, identity, newClaims, locator);
   }
 
   /** Returns a copy whose outbound links find their peers through {@code newLocator}. */
   public TlsMaterial withLocator(PeerLocator newLocator) {
-    return new TlsMaterial(context, name, claims, newLocator);
+    return new TlsMaterial(context, identity, claims, newLocator);
   }
 
   /** Returns the common name of this process's certificate, or null without an identity. */
   public @Nullable String getName() {
-    return name;
+    return identity == null ? null : identity.name();
+  }
+
+  /** Returns this process's certificate; valid only with an identity. */
+  public X509Certificate getCertificate() {
+    return Objects.requireNonNull(identity).certificate();
+  }
+
+  /** Returns the key of {@link #getCertificate}. */
+  public PrivateKey getPrivateKey() {
+    return Objects.requireNonNull(identity).key();
   }
 
   /** Returns the context, for servers outside this transport such as an HTTPS endpoint. */
@@ -150,7 +167,7 @@ public final class TlsMaterial {
     return keyStore;
   }
 
-  private static X509Certificate[] parseCertificates(String pem) throws CertificateException {
+  static X509Certificate[] parseCertificates(String pem) throws CertificateException {
     X509Certificate[] certificates =
         CertificateFactory.getInstance("X.509")
             .generateCertificates(new ByteArrayInputStream(pem.getBytes(StandardCharsets.US_ASCII)))

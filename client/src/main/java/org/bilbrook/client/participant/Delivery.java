@@ -24,6 +24,7 @@ public final class Delivery {
   private int startIndex;
   private long epoch;
   private long hash;
+  private boolean isResultsOnly;
   private boolean isLate;
   private long releaseTimeNs;
   private int pathCompensationNs;
@@ -61,6 +62,16 @@ public final class Delivery {
    */
   public BatchView getBatch() {
     return batch;
+  }
+
+  /** Returns whether this feed omits the orders or, with {@code withOrdering}, their payloads. */
+  public boolean isResultsOnly() {
+    return isResultsOnly;
+  }
+
+  /** Returns the encoded results that came beside the batch, as a recording stores them. */
+  public DirectBuffer getAttachedResults() {
+    return attachedResults;
   }
 
   /** Returns the index of the record with the start sequence number, and 0 in later batches. */
@@ -143,8 +154,9 @@ public final class Delivery {
     model = modelInForce;
   }
 
-  void setAttachedResults(DirectBuffer records) {
+  void setView(DirectBuffer records, boolean isResultsOnlyFeed) {
     attachedResults = records;
+    isResultsOnly = isResultsOnlyFeed;
   }
 
   void setTiming(PendingBatch key, boolean late, long nowNs) {

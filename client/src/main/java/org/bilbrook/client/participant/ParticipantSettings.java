@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param startPosition a saved position that the history must continue, or null
  * @param topics the feed has only these topics' results and the private ones; null for all records
  * @param includesEvents whether the feed starts with the events that precede its first record
+ * @param includesOrdering whether a results-only firm gets the orders too, without their payloads
  */
 public record ParticipantSettings(
     long startSequence,
@@ -31,7 +32,8 @@ public record ParticipantSettings(
     ClockSource clockSource,
     @Nullable FeedPosition startPosition,
     @Nullable List<String> topics,
-    boolean includesEvents) {
+    boolean includesEvents,
+    boolean includesOrdering) {
   /** Value of {@code startSequence} that skips all released batches. */
   public static final long LIVE_END = 0;
 
@@ -73,7 +75,8 @@ public record ParticipantSettings(
       Duration connectTimeout,
       ClockSource clockSource,
       @Nullable FeedPosition startPosition) {
-    this(startSequence, idleTimeout, connectTimeout, clockSource, startPosition, null, false);
+    this(
+        startSequence, idleTimeout, connectTimeout, clockSource, startPosition, null, false, false);
   }
 
   /** Creates settings without a saved position. */
@@ -90,7 +93,14 @@ public record ParticipantSettings(
 
   public ParticipantSettings withStartSequence(long sequence) {
     return new ParticipantSettings(
-        sequence, idleTimeout, connectTimeout, clockSource, null, topics, includesEvents);
+        sequence,
+        idleTimeout,
+        connectTimeout,
+        clockSource,
+        null,
+        topics,
+        includesEvents,
+        includesOrdering);
   }
 
   /**
@@ -105,7 +115,8 @@ public record ParticipantSettings(
         clockSource,
         startPosition,
         List.copyOf(names),
-        includesEvents);
+        includesEvents,
+        includesOrdering);
   }
 
   /** Starts each topic at its latest complete snapshot, or without one at its first result. */
@@ -122,27 +133,72 @@ public record ParticipantSettings(
         clockSource,
         position,
         topics,
-        includesEvents);
+        includesEvents,
+        includesOrdering);
   }
 
   /** Starts with the market events before the first record, instead of with that record's batch. */
   public ParticipantSettings withEvents() {
     return new ParticipantSettings(
-        startSequence, idleTimeout, connectTimeout, clockSource, startPosition, topics, true);
+        startSequence,
+        idleTimeout,
+        connectTimeout,
+        clockSource,
+        startPosition,
+        topics,
+        true,
+        includesOrdering);
+  }
+
+  /**
+   * Gives a firm with only the role {@code results} the models, and the orders with empty payloads,
+   * which it needs for a recording. It has no effect on the full feed, or with topics.
+   */
+  public ParticipantSettings withOrdering() {
+    return new ParticipantSettings(
+        startSequence,
+        idleTimeout,
+        connectTimeout,
+        clockSource,
+        startPosition,
+        topics,
+        includesEvents,
+        true);
   }
 
   public ParticipantSettings withIdleTimeout(Duration timeout) {
     return new ParticipantSettings(
-        startSequence, timeout, connectTimeout, clockSource, startPosition, topics, includesEvents);
+        startSequence,
+        timeout,
+        connectTimeout,
+        clockSource,
+        startPosition,
+        topics,
+        includesEvents,
+        includesOrdering);
   }
 
   public ParticipantSettings withConnectTimeout(Duration timeout) {
     return new ParticipantSettings(
-        startSequence, idleTimeout, timeout, clockSource, startPosition, topics, includesEvents);
+        startSequence,
+        idleTimeout,
+        timeout,
+        clockSource,
+        startPosition,
+        topics,
+        includesEvents,
+        includesOrdering);
   }
 
   public ParticipantSettings withClockSource(ClockSource source) {
     return new ParticipantSettings(
-        startSequence, idleTimeout, connectTimeout, source, startPosition, topics, includesEvents);
+        startSequence,
+        idleTimeout,
+        connectTimeout,
+        source,
+        startPosition,
+        topics,
+        includesEvents,
+        includesOrdering);
   }
 }

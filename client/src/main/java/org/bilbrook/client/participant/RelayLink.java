@@ -8,6 +8,7 @@ import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.SessionTagCipher;
 import org.bilbrook.protocol.sbe.feed.EndpointsDecoder;
+import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.LogonReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
 import org.bilbrook.protocol.sbe.feed.ServerStatusDecoder;
@@ -76,10 +77,11 @@ final class RelayLink implements ConnectionHandler {
     nextKeepaliveTimeNs = context.network().getClock().nanoTime();
     silenceClock = new TimeoutClock(nextKeepaliveTimeNs);
     control = context.network().connect(endpoint.toSocketAddress(), security, this);
-    codec.sendMessage(
-        control::send,
+    LogonEncoder logon =
         codec.encodeLogon(
-            credentials.firm(), credentials.token(), true, SessionTagCipher.IS_ENABLED));
+            credentials.firm(), credentials.token(), true, SessionTagCipher.IS_ENABLED);
+    logon.options().ordering(context.settings().includesOrdering());
+    codec.sendMessage(control::send, logon);
   }
 
   Endpoint getEndpoint() {

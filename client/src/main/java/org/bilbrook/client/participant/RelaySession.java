@@ -298,7 +298,7 @@ final class RelaySession {
       return;
     }
     history.advancePast(batch, key.hash, epoch, delivery);
-    delivery.setAttachedResults(key.results.getRecords());
+    delivery.setView(key.results.getRecords(), isResultsOnly);
     long nowNs = clock.nanoTime();
     delivery.setTiming(key, relayClock.measureLateness(key, spreadTargetNs, nowNs), nowNs);
     if (history.hasStarted(batch, isResultsOnly)) {

@@ -86,7 +86,8 @@ final class ResultStreams {
     }
     StreamSection section = decryptor.section.wrap(batch);
     for (ResultCursor result = decryptor.results.wrap(records); result.next(); ) {
-      if (!isFiltered() && !hasCommitment(section, result)) {
+      if (!isFiltered()
+          && !section.findCommitment(result.getSequence(), decryptor.computeCommitment(result))) {
         return new FeedException(
             FeedException.Reason.HISTORY_CHANGED,
             "private result %d does not have the commitment in its batch"
@@ -124,14 +125,5 @@ final class ResultStreams {
       return body.getStreamName().equals(firmName) ? privateStream : null;
     }
     return body.hasTopic() ? topicStreams.get(body.getStreamName()) : null;
-  }
-
-  private boolean hasCommitment(StreamSection section, ResultCursor result) {
-    while (section.next()) {
-      if (section.getSequence() == result.getSequence()) {
-        return section.hasCommitment(decryptor.computeCommitment(result));
-      }
-    }
-    return false;
   }
 }

@@ -3,7 +3,9 @@ package org.bilbrook.core.ordering;
 import static org.bilbrook.core.SplitMix64.mixBits;
 
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import org.bilbrook.protocol.Limits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the orders of one batch in their final order: a sort by key, a seeded hash for exact ties,
@@ -20,6 +22,9 @@ public final class BatchOrderer {
 
   private final RadixSorter sorter;
   private final long[] candidateMasks = new long[Limits.MAX_BATCH_RECORD_COUNT / Long.SIZE];
+
+  /** Replaces the tie hash during {@link #orderKeysWithTieRanks}. */
+  private @Nullable LongUnaryOperator tieRanks;
 
   /** Creates an orderer for batches of up to {@link Limits#MAX_BATCH_RECORD_COUNT} orders. */
   public BatchOrderer() {
@@ -82,6 +87,20 @@ public final class BatchOrderer {
   }
 
   /**
+   * Like {@link #orderKeys}, for a reader without the seed. If {@code ranks} maps each entry to its
+   * first index in the result of any seed, then that is the result.
+   */
+  public void orderKeysWithTieRanks(
+      long[] entries, int count, PreparedModel model, LongUnaryOperator ranks) {
+    tieRanks = ranks;
+    try {
+      orderKeys(entries, count, model, 0, 0);
+    } finally {
+      tieRanks = null;
+    }
+  }
+
+  /**
    * Marks the entries that tie with their sorted predecessor or may pass it. No branch and no store
    * address depends on a margin, so that the cache misses in the margin table overlap.
    */
@@ -134,7 +153,11 @@ public final class BatchOrderer {
     }
     for (int i = from; i < to; i++) {
       int gatewayId = getGatewayId(entries[i]);
-      entries[i] = packEntry(computeTieHash(seed, baseTimeNs + keyOffsetNs, gatewayId), gatewayId);
+      long rank =
+          tieRanks == null
+              ? computeTieHash(seed, baseTimeNs + keyOffsetNs, gatewayId)
+              : tieRanks.applyAsLong(entries[i]);
+      entries[i] = packEntry(rank, gatewayId);
     }
     sorter.sortRange(entries, from, to - from, 0);
     for (int i = from; i < to; i++) {

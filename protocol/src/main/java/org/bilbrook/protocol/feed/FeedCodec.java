@@ -41,6 +41,9 @@ public final class FeedCodec {
   /** In place of a sequence number to locate: the latest snapshots of the selected topics. */
   public static final long LATEST_SNAPSHOTS = -1;
 
+  /** In place of the sequence number in a {@code FetchRequest}: a {@link CheckpointRequest}. */
+  public static final long CHECKPOINT = -2;
+
   /** Upper limit for a participant's messages after its logon, which may select many topics. */
   public static final int MAX_SELECTION_LENGTH = 1 << 20;
 

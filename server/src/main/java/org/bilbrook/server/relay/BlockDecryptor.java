@@ -48,6 +48,14 @@ final class BlockDecryptor {
         : null;
   }
 
+  /** Returns null if it was altered. */
+  @Nullable DirectBuffer decryptFullBatch(SpoolEntry entry) {
+    int length = entry.requireCiphertext().getLength(false);
+    return hasExpectedDigest(entry, false, length)
+        ? decryptInput(entry, TreeKeyDecoder.keyEncodingOffset(), length)
+        : null;
+  }
+
   /** Returns whether no part of the block was altered. */
   boolean isAuthentic(SpoolEntry entry) {
     Ciphertext block = entry.requireCiphertext();

@@ -3,8 +3,10 @@ package org.bilbrook.server.relay;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.feed.CheckpointRequest;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.EndpointsEncoder;
+import org.bilbrook.protocol.sbe.feed.RequestCheckpointDecoder;
 import org.bilbrook.protocol.sbe.feed.ServerStatusEncoder;
 import org.bilbrook.protocol.sbe.feed.StandbyDecoder;
 import org.bilbrook.protocol.sbe.feed.StartSessionDecoder;
@@ -48,6 +50,7 @@ final class ControlConnection implements ConnectionHandler {
   @Nullable ParticipantSession session;
   long nextStatusTimeNs;
   boolean isTagRequested;
+  boolean isOrderingRequested;
 
   private final WorkerContext context;
   private final ControlConnections owner;
@@ -145,6 +148,8 @@ final class ControlConnection implements ConnectionHandler {
       if (templateId == StandbyDecoder.TEMPLATE_ID) {
         isPreferred = codec.wrapDecoder(context.standbyDecoder).isPreferred() != 0;
         owner.stopSession(this);
+      } else if (templateId == RequestCheckpointDecoder.TEMPLATE_ID) {
+        requestCheckpoint(CheckpointRequest.decode(codec.copyBody()));
       } else if (session != null) {
         session.onMessage(templateId, receiveTimeNs);
       } else {
@@ -166,7 +171,16 @@ final class ControlConnection implements ConnectionHandler {
     owner.removeConnection(this, reason);
   }
 
-  private void reject(Status status, String reason) {
+  /** With the digest of a full batch, a firm could test guesses of its orders. */
+  private void requestCheckpoint(CheckpointRequest request) {
+    if (request.isOrderingOnly() || firm.hasRole(FirmRole.PARTICIPANT)) {
+      owner.checkpoints.addRequest(this, request);
+    } else {
+      reject(Status.UNAUTHORIZED, "firm " + firm.name() + " may not read the full feed");
+    }
+  }
+
+  void reject(Status status, String reason) {
     if (session == null) {
       FirmAcceptor.rejectConnection(connection, status, reason);
     } else {

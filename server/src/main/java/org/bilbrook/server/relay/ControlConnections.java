@@ -30,6 +30,8 @@ final class ControlConnections {
   /** Bounds the time of one turn, for which a key may have to wait. */
   private static final int MAX_STATUS_COUNT_PER_TURN = 32;
 
+  final CheckpointQueue checkpoints;
+
   private final WorkerContext context;
   private final TicketAcceptor tickets;
   private final SendCapacity capacity;
@@ -55,6 +57,7 @@ final class ControlConnections {
       SendCapacity capacity,
       List<ParticipantSession> sessions) {
     this.context = context;
+    checkpoints = new CheckpointQueue(context);
     this.tickets = tickets;
     this.capacity = capacity;
     this.sessions = sessions;
@@ -70,6 +73,7 @@ final class ControlConnections {
   void admitConnection(Connection connection, Firm firm, LogonOptionsDecoder options) {
     var control = new ControlConnection(context, this, connection, firm);
     control.isTagRequested = options.sessionTag();
+    control.isOrderingRequested = options.ordering();
     connection.setHandler(control);
     connections.add(control);
     long standbyCount =
@@ -94,6 +98,9 @@ final class ControlConnections {
       if (control.isTagRequested && SessionTagCipher.IS_ENABLED) {
         session.writer.enableTags();
       }
+      if (control.isOrderingRequested) {
+        session.writer.selectOrdering();
+      }
       control.session = session;
       sessions.add(session);
       countSession(control, session, 1);
@@ -115,6 +122,7 @@ final class ControlConnections {
 
   void removeConnection(ControlConnection control, String reason) {
     connections.remove(control);
+    checkpoints.removeRequest(control);
     if (control.session != null) {
       context.lostParticipantCount.incrementAndGet();
       lastLoss = control.firm.name() + ": " + reason;
@@ -122,7 +130,11 @@ final class ControlConnections {
     }
   }
 
+  /** Sends the checkpoints that are signed, and the statuses that are due. */
   void sendStatuses(long nowNs) {
+    if (spool != null) {
+      checkpoints.serveRequests(spool);
+    }
     for (int count = 0; count < MAX_STATUS_COUNT_PER_TURN; count++) {
       ControlConnection control = statusQueue.peekFirst();
       if (control == null || nowNs - control.nextStatusTimeNs < 0) {

@@ -327,7 +327,7 @@ final class FeedStream {
       return;
     }
     boolean needsModel =
-        !writer.isResultsOnly()
+        writer.hasOrders()
             && key.modelVersion() != modelVersion
             && key.modelVersion() > 0
             && key.modelVersion() < nextBatchNumber;
@@ -360,7 +360,7 @@ final class FeedStream {
           || !writer.writeBatch(entry, marketTimeNs, 0, false)) {
         break;
       }
-      int length = entry.requireCiphertext().getLength(writer.isResultsOnly());
+      int length = entry.requireCiphertext().getLength(!writer.hasOrders());
       replayLimit.chargeBytes(writer.wasLastKeyReplayed() ? length : 0, nowNs);
       turnLength += length + entry.requireKey().privateLength() + KEY_COST_BYTES;
       nextBatchNumber++;

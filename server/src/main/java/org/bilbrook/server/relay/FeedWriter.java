@@ -101,6 +101,18 @@ final class FeedWriter {
     isResultsOnly = true;
   }
 
+  /** Makes a results-only session receive the ordering feed. */
+  void selectOrdering() {
+    if (isResultsOnly) {
+      view.selectOrdering();
+    }
+  }
+
+  /** Returns whether the session's batches are made from the full ones, and so have models. */
+  boolean hasOrders() {
+    return !isResultsOnly || view.isOrderingOnly();
+  }
+
   DirectBuffer getTopics() {
     return view.getTopics();
   }
@@ -130,7 +142,9 @@ final class FeedWriter {
 
   /** Sends a ciphertext ahead of its key, unless it is short or the socket is full. */
   boolean sendAhead(long batchNumber, Ciphertext ciphertext) {
-    if (view.isFiltered() || ciphertext.getLength(isResultsOnly) <= FeedCodec.MAX_INLINE_LENGTH) {
+    if (view.isFiltered()
+        || view.isOrderingOnly()
+        || ciphertext.getLength(isResultsOnly) <= FeedCodec.MAX_INLINE_LENGTH) {
       return false;
     }
     SentCiphertext sent = writeCiphertext(batchNumber, ciphertext);

@@ -54,7 +54,7 @@ final class Fetch {
   /** For the fetch thread: the request for an earlier {@link #reference}, at most one. */
   @Nullable Fetch referenceFetch;
 
-  /** With {@link FeedCodec#LATEST_SNAPSHOTS}, the encoded topics. */
+  /** With {@link FeedCodec#LATEST_SNAPSHOTS}, the encoded topics; for a checkpoint, its request. */
   DirectBuffer topics = ResultList.NO_RECORDS;
 
   /** Their starts. The worker may use them once {@link #result} is set. */
@@ -64,6 +64,8 @@ final class Fetch {
    * Whether the reader has just finished the preceding reply, and so will need the next one too.
    */
   boolean isSequential;
+  /** With {@link FeedCodec#CHECKPOINT}, the encoded reply, once {@link #result} is set. */
+  @Nullable DirectBuffer checkpoint;
 
   boolean includesEvents;
   boolean canChangeReference = true;

@@ -10,6 +10,7 @@ import org.bilbrook.protocol.feed.BatchEncryptor;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.FetchEndDecoder;
 import org.bilbrook.protocol.sbe.feed.FetchRequestEncoder;
+import org.bilbrook.protocol.sbe.feed.SignedCheckpointDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.protocol.sbe.feed.TopicStartsDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
@@ -41,6 +42,7 @@ final class FetchLink implements ConnectionHandler {
 
   private @Nullable Fetch fetch;
   private @Nullable TopicStarts topicStarts;
+  private @Nullable DirectBuffer checkpoint;
   private long startTimeNs;
   private long startReplyCount;
   private boolean hasFailed;
@@ -149,6 +151,8 @@ final class FetchLink implements ConnectionHandler {
     } else if (templateId == TopicStartsDecoder.TEMPLATE_ID) {
       var message = codec.wrapDecoder(new TopicStartsDecoder());
       topicStarts = FeedCodec.readField(() -> TopicStarts.decodeMessage(message));
+    } else if (templateId == SignedCheckpointDecoder.TEMPLATE_ID) {
+      checkpoint = codec.copyBody();
     } else {
       progress.receiveTimeNs = receiveTimeNs;
       storeBatch(fetch, SpoolEntry.copyKey(codec.wrapDecoder(keyDecoder)));
@@ -199,11 +203,13 @@ final class FetchLink implements ConnectionHandler {
         history.addReply(fetch.spool, entries);
         fetch.entries.addAll(entries);
         fetch.topicStarts = topicStarts;
+        fetch.checkpoint = checkpoint;
         fetch.result = result;
       }
     }
     entries.clear();
     topicStarts = null;
+    checkpoint = null;
     fetch = null;
     link.setIdleTimeoutNs(Long.MAX_VALUE);
   }

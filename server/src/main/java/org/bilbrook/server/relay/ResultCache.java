@@ -48,6 +48,10 @@ final class ResultCache {
     final Index privateIndex = new Index();
     final Index topicIndex = new Index();
     @Nullable SpoolEntry entryWithoutRecords;
+    @Nullable SpoolEntry orderingEntry;
+
+    /** The key of the batch from which {@link #orderingEntry} was made. */
+    @Nullable TreeKeyDecoder orderingSourceKey;
   }
 
   private final RandomGenerator random;
@@ -58,7 +62,7 @@ final class ResultCache {
   private final ResultCursor cursor = new ResultCursor();
   private final ResultsExtractor extractor = new ResultsExtractor();
   private final BatchView batch = new BatchView();
-  private final ExpandableArrayBuffer emptyBatch = new ExpandableArrayBuffer();
+  private final ExpandableArrayBuffer extractedBatch = new ExpandableArrayBuffer();
   private final byte[] batchKey = new byte[BatchCipher.KEY_LENGTH];
   private final byte[] digest = new byte[BatchCipher.DIGEST_LENGTH];
 
@@ -66,6 +70,7 @@ final class ResultCache {
   private final long hashSeed;
 
   private boolean wasTopicIndexRead;
+  private boolean wasOrderingEntryRead;
 
   ResultCache(RandomGenerator random) {
     this.random = random;
@@ -75,6 +80,10 @@ final class ResultCache {
 
   /** Builds the indexes that sessions will need, so that the first key does not wait for them. */
   void prepareBatch(SpoolEntry entry) {
+    if (wasOrderingEntryRead) {
+      findOrderingEntry(entry);
+      wasOrderingEntryRead = false;
+    }
     if (wasTopicIndexRead) {
       findTopicIndex(entry);
       wasTopicIndexRead = false;
@@ -111,7 +120,8 @@ final class ResultCache {
       batch.wrap(plaintext, 0, plaintext.capacity());
       slot.topicIndex.results.clear();
       section.mergeResults(batch, privateIndex.results.getRecords(), slot.topicIndex.results);
-      slot.entryWithoutRecords = encryptWithoutRecords(entry);
+      slot.entryWithoutRecords =
+          encryptExtractedBatch(entry, extractor.extractHeader(batch, extractedBatch));
       buildIndex(slot.topicIndex, entry);
     }
     return slot.topicIndex;
@@ -120,6 +130,26 @@ final class ResultCache {
   /** Returns an entry whose results-only batch has no records, after {@link #findTopicIndex}. */
   SpoolEntry getEntryWithoutRecords(SpoolEntry entry) {
     return Objects.requireNonNull(getSlot(entry).entryWithoutRecords);
+  }
+
+  /**
+   * Returns an entry whose results-only batch is the ordering feed's, or null if it was altered.
+   */
+  @SuppressWarnings("ReferenceEquality") // As in isIndexOf.
+  @Nullable SpoolEntry findOrderingEntry(SpoolEntry entry) {
+    wasOrderingEntryRead = true;
+    Slot slot = getSlot(entry);
+    if (slot.orderingSourceKey != entry.key()) {
+      DirectBuffer plaintext = decryptor.decryptFullBatch(entry);
+      if (plaintext == null) {
+        return null;
+      }
+      batch.wrap(plaintext, 0, plaintext.capacity());
+      slot.orderingEntry =
+          encryptExtractedBatch(entry, extractor.extractOrdering(batch, extractedBatch));
+      slot.orderingSourceKey = entry.key();
+    }
+    return slot.orderingEntry;
   }
 
   long hashName(DirectBuffer buffer, int offset, int length) {
@@ -158,12 +188,11 @@ final class ResultCache {
     index.key = entry.key();
   }
 
-  private SpoolEntry encryptWithoutRecords(SpoolEntry entry) {
-    int length = extractor.extractHeader(batch, emptyBatch);
+  private SpoolEntry encryptExtractedBatch(SpoolEntry entry, int length) {
     // The zeros at the end are the length of the absent private results.
     byte[] block = new byte[length + BatchCipher.TAG_LENGTH + BatchEncryptor.TRAILER_LENGTH];
     random.nextBytes(batchKey);
-    cipher.encryptBatch(batchKey, emptyBatch.byteArray(), length, block, 0);
+    cipher.encryptBatch(batchKey, extractedBatch.byteArray(), length, block, 0);
     cipher.computeDigest(block, length + BatchCipher.TAG_LENGTH, digest);
     TreeKeyDecoder key = SpoolEntry.copyKey(entry.requireKey());
     new TreeKeyEncoder()

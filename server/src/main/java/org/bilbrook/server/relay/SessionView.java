@@ -28,6 +28,7 @@ final class SessionView {
   private DirectBuffer topics = ResultList.NO_RECORDS;
   private @Nullable LongHashSet topicHashes;
   private ResultCache.@Nullable Index index;
+  private boolean isOrderingSelected;
 
   SessionView(ResultCache cache, Spool spool, Firm firm) {
     this.cache = cache;
@@ -52,6 +53,15 @@ final class SessionView {
     topicHashes = hashes;
   }
 
+  /** Selects the ordering feed, unless the session has topics. */
+  void selectOrdering() {
+    isOrderingSelected = true;
+  }
+
+  boolean isOrderingOnly() {
+    return isOrderingSelected && !isFiltered();
+  }
+
   boolean isFiltered() {
     return topicHashes != null;
   }
@@ -65,16 +75,17 @@ final class SessionView {
    * results were altered in transit, it returns null and has the batch fetched again.
    */
   @Nullable SpoolEntry selectEntry(SpoolEntry entry) {
-    if (!isFiltered() && entry.requireKey().privateLength() == 0) {
+    if (!isFiltered() && !isOrderingSelected && entry.requireKey().privateLength() == 0) {
       index = null;
       return entry;
     }
     index = isFiltered() ? cache.findTopicIndex(entry) : cache.findPrivateIndex(entry);
-    if (index == null) {
+    SpoolEntry selected = isOrderingOnly() ? cache.findOrderingEntry(entry) : entry;
+    if (index == null || selected == null) {
       spool.removeCiphertext(entry);
       return null;
     }
-    return isFiltered() ? cache.getEntryWithoutRecords(entry) : entry;
+    return isFiltered() ? cache.getEntryWithoutRecords(entry) : selected;
   }
 
   /** Appends this session's results of the last selected entry. */

@@ -1,6 +1,7 @@
 package org.bilbrook.server.relay;
 
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -11,6 +12,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.participant.BatchDecryptor;
 import org.bilbrook.client.participant.FeedListener;
 import org.bilbrook.client.participant.ParticipantClient;
@@ -78,6 +81,61 @@ class ResultsFeedTest {
     releaseTimesNs.forEach(
         (number, timeNs) ->
             assertEquals(tree.participants.getFirst().getDelivery(number).releaseTimeNs(), timeNs));
+  }
+
+  @Test
+  void orderingFeedAddsTheModelAndTheOrdersWithoutPayloads() {
+    SimulatedNetwork network = tree.simulation.createAnonymousNetwork("ordering");
+    List<Long> punctualBatchNumbers = new ArrayList<>();
+    FeedListener listener =
+        delivery -> {
+          BatchView batch = delivery.getBatch();
+          BatchView full = tree.log.getBatch(batch.getBatchNumber());
+          int resultsLength =
+              (full.getRecordCount() - full.getOrderCount())
+                  * getPayloadLength(batch.getBatchNumber());
+          assertEquals(describeOrdering(full), describeOrdering(batch));
+          assertEquals(0, batch.getTieSeed());
+          assertArrayEquals(SimulatedTree.createModel(1).encode(), delivery.getModel().encode());
+          assertEquals(
+              new UnsafeBuffer(
+                  full.getBuffer(),
+                  full.getOffset() + full.getLength() - resultsLength,
+                  resultsLength),
+              new UnsafeBuffer(
+                  batch.getBuffer(),
+                  batch.getFirstPayloadOffset(),
+                  batch.getOffset() + batch.getLength() - batch.getFirstPayloadOffset()));
+          if (!delivery.isLate()) {
+            punctualBatchNumbers.add(batch.getBatchNumber());
+          }
+        };
+    var client =
+        new ParticipantClient(
+            tree.addFirm(FirmRole.RESULTS),
+            ParticipantSettings.createDefault().withOrdering().withStartSequence(10),
+            network,
+            new BatchDecryptor(),
+            listener);
+    network.addAgent(client);
+    tree.simulation.runFor(300 * MILLISECOND_NS);
+
+    runMixedBatches();
+
+    assertEquals(91, client.getNextBatchNumber());
+    assertEquals(30, punctualBatchNumbers.size());
+  }
+
+  private static List<List<Number>> describeOrdering(BatchView batch) {
+    return IntStream.range(0, batch.getRecordCount())
+        .mapToObj(
+            index ->
+                List.<Number>of(
+                    batch.getFirstSequence() + index,
+                    batch.getGatewayId(index),
+                    batch.getCorrectedTimeNs(index),
+                    batch.getDeclaredBoundNs(index)))
+        .toList();
   }
 
   private void runMixedBatches() {

@@ -5,9 +5,12 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.ResultList;
+import org.bilbrook.protocol.feed.Checkpoint;
+import org.bilbrook.protocol.feed.CheckpointRequest;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.FetchEndEncoder;
 import org.bilbrook.protocol.sbe.feed.FetchRequestDecoder;
+import org.bilbrook.protocol.sbe.feed.SignedCheckpointEncoder;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.protocol.sbe.feed.TopicStartsEncoder;
 import org.bilbrook.transport.Connection;
@@ -47,6 +50,21 @@ public final class FetchServer implements Agent {
     default @Nullable TopicStarts locateTopics(DirectBuffer topics, long releasedBatchNumber) {
       return null;
     }
+
+    /** Returns null if this source signs no checkpoints. */
+    default @Nullable CheckpointBuilder startCheckpoint(
+        CheckpointRequest request, ReleasePosition released) {
+      return null;
+    }
+  }
+
+  /** Hashes the batches of one {@link CheckpointRequest}, in order. */
+  public interface CheckpointBuilder {
+    /** Returns the bytes to charge for the next batch, or 0 if the source lacks it. */
+    int addNextBatch();
+
+    /** Signs the added batches, or returns null without any. */
+    @Nullable Checkpoint signCheckpoint();
   }
 
   /** Other reads of old history, which alternate with the relays' and share their rate limit. */
@@ -62,13 +80,19 @@ public final class FetchServer implements Agent {
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
   /** Each batch counts as at least this long, for the cost of its keys. */
-  private static final int MIN_CHARGED_LENGTH = 2 << 10;
+  public static final int MIN_CHARGED_LENGTH = 2 << 10;
 
   /** Sending may run this far ahead of the rate, which covers the thread's timer resolution. */
   private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A turn also ends after this long, since batches that are far apart take many disk reads. */
   private static final long MAX_TURN_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A checkpoint covers the batches that are hashed within this time of its request. */
+  private static final long MAX_CHECKPOINT_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The cost of a signature, in bytes that take as long to send. */
+  private static final int SIGNATURE_COST_BYTES = 64 << 10;
 
   private final TreeNode node;
   private final BatchSource source;
@@ -135,6 +159,8 @@ public final class FetchServer implements Agent {
     private boolean includesEvents;
     private int replyLength;
     private DirectBuffer topics = ResultList.NO_RECORDS;
+    private @Nullable CheckpointBuilder checkpoint;
+    private long checkpointEndTimeNs;
 
     Requester(Connection connection) {
       this.connection = connection;
@@ -157,6 +183,10 @@ public final class FetchServer implements Agent {
       includesEvents = request.includesEvents() != 0;
       replyLength = 0;
       topics = codec.copyBody();
+      checkpoint = null;
+      if (sequence == FeedCodec.CHECKPOINT) {
+        startCheckpoint(CheckpointRequest.decode(topics));
+      }
       (request.isGap() != 0 ? gapRequesters : historyRequesters).addLast(this);
     }
 
@@ -178,13 +208,47 @@ public final class FetchServer implements Agent {
       int turnEndLength = replyLength + MAX_QUEUED_BYTES;
       long turnEndTimeNs = node.getMonotonicTimeNs() + MAX_TURN_DURATION_NS;
       while (isActive && replyLength < turnEndLength) {
-        sendNextBatch();
+        if (checkpoint == null) {
+          sendNextBatch();
+        } else {
+          hashNextBatch(checkpoint);
+        }
         if (node.getMonotonicTimeNs() - turnEndTimeNs >= 0) {
           break;
         }
       }
       connection.flush();
       return true;
+    }
+
+    private void startCheckpoint(CheckpointRequest request) {
+      checkpoint = source.startCheckpoint(request, released);
+      if (checkpoint == null) {
+        throw codec.createUnexpectedMessageError();
+      }
+      nextBatchNumber = request.firstBatchNumber();
+      lastBatchNumber = Math.min(lastBatchNumber, request.lastBatchNumber());
+      checkpointEndTimeNs = node.getMonotonicTimeNs() + MAX_CHECKPOINT_DURATION_NS;
+    }
+
+    private void hashNextBatch(CheckpointBuilder builder) {
+      int costBytes = nextBatchNumber <= lastBatchNumber ? builder.addNextBatch() : 0;
+      long nowNs = node.getMonotonicTimeNs();
+      replyLength += costBytes;
+      rateLimit.chargeBytes(costBytes, nowNs);
+      if (costBytes > 0 && nextBatchNumber++ < lastBatchNumber && nowNs - checkpointEndTimeNs < 0) {
+        return;
+      }
+      rateLimit.chargeBytes(SIGNATURE_COST_BYTES, nowNs);
+      Checkpoint signed = builder.signCheckpoint();
+      if (signed == null) {
+        endRequest(source.explainMissingBatch(nextBatchNumber));
+        return;
+      }
+      var reply = codec.startMessage(new SignedCheckpointEncoder());
+      codec.appendBody(reply, signed.encode());
+      codec.sendMessage(connection::send, reply);
+      endRequest(FetchResult.createSuccess(nextBatchNumber));
     }
 
     private FetchResult sendTopicStarts() {

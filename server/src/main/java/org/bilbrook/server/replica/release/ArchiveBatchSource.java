@@ -12,6 +12,7 @@ import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.feed.BatchEncryptor;
+import org.bilbrook.protocol.feed.CheckpointRequest;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
@@ -20,6 +21,7 @@ import org.bilbrook.server.node.release.FetchServer;
 import org.bilbrook.server.node.release.ReleasePosition;
 import org.bilbrook.server.node.release.TopicStarts;
 import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.TlsMaterial;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,7 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   private final LongSupplier term;
   private final Supplier<TopicStarts.Index> topicIndex;
   private final BatchEncryptor encryptor;
+  private final CheckpointSigner signer;
   private final TreeKeyEncoder key = new FeedCodec().startMessage(new TreeKeyEncoder());
   private StoredBatch current = new StoredBatch();
   private StoredBatch successor = new StoredBatch();
@@ -68,7 +71,9 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
       LongSupplier epoch,
       LongSupplier term,
       Supplier<TopicStarts.Index> topicIndex,
-      RandomGenerator random) {
+      RandomGenerator random,
+      TlsMaterial identity) {
+    signer = new CheckpointSigner(identity);
     this.topicIndex = topicIndex;
     this.archive = archive;
     this.epoch = epoch;
@@ -84,27 +89,13 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
 
   @Override
   public int sendBatch(long batchNumber, ReleasePosition released, Connection connection) {
-    try {
-      if (!readBatch(batchNumber)) {
-        return 0;
-      }
-    } catch (CorruptLogException | UncheckedIOException e) {
-      LOGGER.warn("cannot read batch {} for a relay: {}", batchNumber, e.getMessage());
-      return 0;
-    }
-    StoredBatch stored = successor;
-    successor = current;
-    current = stored;
-    BatchView batch = stored.batch;
-    if (!confirmedPrefix.confirmBatch(batchNumber, released)) {
+    BatchView batch = readConfirmedBatch(batchNumber, released);
+    if (batch == null) {
       return 0;
     }
     int length =
         encryptor.encryptBatch(
-            stored.buffer, batch.getLength(), stored.privateLength, key.epoch(getEpoch()));
-    if (!verifyHash(batchNumber, batch.computeHash(), released)) {
-      return 0;
-    }
+            current.buffer, batch.getLength(), current.privateLength, key.epoch(getEpoch()));
     encryptor.writeDigests(key);
     connection.send(key.buffer(), 0, key.limit(), encryptor.getCiphertexts(), 0, length);
     return length;
@@ -134,6 +125,32 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   @Override
   public @Nullable TopicStarts locateTopics(DirectBuffer topics, long releasedBatchNumber) {
     return topicIndex.get().locateTopics(topics, releasedBatchNumber);
+  }
+
+  @Override
+  public FetchServer.CheckpointBuilder startCheckpoint(
+      CheckpointRequest request, ReleasePosition released) {
+    return signer.startCheckpoint(
+        request, getEpoch(), batchNumber -> readConfirmedBatch(batchNumber, released));
+  }
+
+  /** Reads a batch into {@link #current}; null unless it is in the history of {@code released}. */
+  private @Nullable BatchView readConfirmedBatch(long batchNumber, ReleasePosition released) {
+    try {
+      if (!readBatch(batchNumber)) {
+        return null;
+      }
+    } catch (CorruptLogException | UncheckedIOException e) {
+      LOGGER.warn("cannot read batch {} for a relay: {}", batchNumber, e.getMessage());
+      return null;
+    }
+    StoredBatch stored = successor;
+    successor = current;
+    current = stored;
+    return confirmedPrefix.confirmBatch(batchNumber, released)
+            && verifyHash(batchNumber, stored.batch.computeHash(), released)
+        ? stored.batch
+        : null;
   }
 
   /** Reads a batch into {@link #successor}, and returns false if the log lacks it. */

@@ -91,7 +91,12 @@ public final class QueuedBatchDistributor implements BatchDistributor {
         fetchNode,
         fetchNode.config().ports().getReplayPort(),
         new ArchiveBatchSource(
-            archive, () -> epoch, logTerm, () -> topicIndex, fetchNode.random()));
+            archive,
+            () -> epoch,
+            logTerm,
+            () -> topicIndex,
+            fetchNode.random(),
+            fetchNode.tlsMaterial()));
   }
 
   /** Returns the agent that must run on the thread of the network given to the constructor. */
