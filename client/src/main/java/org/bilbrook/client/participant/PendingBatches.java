@@ -58,7 +58,10 @@ final class PendingBatches {
 
   void addKey(KeyDecoder message) {
     PendingBatch batch = findOrAddBatch(message.batchNumber());
-    keyCount += batch.hasKey ? 0 : 1;
+    if (batch.hasKey) {
+      throw new FormatException("a second Key for batch " + message.batchNumber());
+    }
+    keyCount++;
     batch.setKey(message);
   }
 

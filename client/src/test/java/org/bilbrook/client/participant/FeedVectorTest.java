@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.ResultCursor;
 import org.bilbrook.protocol.ResultList;
 import org.bilbrook.protocol.StreamSection;
@@ -47,6 +49,24 @@ class FeedVectorTest {
     LogonDecoder logon = readMessage("Logon", new LogonDecoder());
 
     assertEquals(List.of("acme", "t0"), List.of(logon.firm(), logon.token()));
+  }
+
+  /** The JDK refuses to compute a session tag twice in a row. */
+  @Test
+  void rejectsAFurtherKeyOfAPendingBatch() throws IOException {
+    var pending = new PendingBatches(new BatchDecryptor());
+    pending.setSecret(SECRET);
+    long id = readMessage("Ciphertext", new CiphertextDecoder()).batchNumber();
+    pending.addCiphertext(id, codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
+
+    assertThrows(
+        FormatException.class,
+        () -> {
+          for (String keyName : List.of("TaggedKey", "Key", "TaggedKey")) {
+            pending.addKey(readMessage(keyName, new KeyDecoder()));
+            assertNotNull(pending.findCompleteBatch(id));
+          }
+        });
   }
 
   @ParameterizedTest
