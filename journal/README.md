@@ -108,6 +108,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Engine supervision](engine-supervision.md)
 - [Market events](market-events.md)
 - [Private results, topics and snapshots](private-results.md)
+- [Signed checkpoints](signed-checkpoints.md)
 
 ## Runtime
 

@@ -68,7 +68,6 @@ an i32 length for each section. A reader skips an unknown type, and an empty sec
 | Marks | The indexes of cancel-only orders |
 | Streams | For each public result its topic and its number in that topic. For a private one only a salted SHA-256 commitment |
 | Events | Halts, changes of a firm and UTC time. They take no sequence number |
-| Checkpoint | The leader's signature of the hash chain |
 | Payloads | In record order, and last, so that they can be gathered before the columns' lengths are known |
 
 The running hash covers exactly these bytes. Private payloads, recipients and salts are in the log entry beside the batch.

@@ -64,6 +64,7 @@ final class Fetch {
    * Whether the reader has just finished the preceding reply, and so will need the next one too.
    */
   boolean isSequential;
+
   /** With {@link FeedCodec#CHECKPOINT}, the encoded reply, once {@link #result} is set. */
   @Nullable DirectBuffer checkpoint;
 
