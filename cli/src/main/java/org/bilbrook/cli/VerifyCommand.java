@@ -5,11 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.bilbrook.audit.CheckpointVerifier;
 import org.bilbrook.audit.HistorySource;
 import org.bilbrook.audit.OrderVerifier;
+import org.bilbrook.audit.RecordedBatch;
 import org.bilbrook.audit.SequenceRange;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.protocol.feed.Checkpoint;
@@ -53,10 +56,19 @@ final class VerifyCommand implements Callable<Integer> {
               + " under it; default: the CA that the recording names.")
   private @Nullable Path caFile;
 
+  @Option(
+      names = "--show",
+      split = ",",
+      paramLabel = "N",
+      description =
+          "If the recording is valid, also print the records with these sequence numbers.")
+  private List<Long> shownSequences = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
-    if (caFile != null && Files.isDirectory(source)) {
-      throw new IllegalArgumentException("--ca needs a recording, but " + source + " is a log");
+    if ((caFile != null || !shownSequences.isEmpty()) && Files.isDirectory(source)) {
+      throw new IllegalArgumentException(
+          "--ca and --show need a recording, but " + source + " is a log");
     }
     CompletenessCheck completeness = CompletenessCheck.awaitMarker(source);
     return RetainedHistory.readHistory(() -> verifySource(completeness));
@@ -103,7 +115,21 @@ final class VerifyCommand implements Callable<Integer> {
     if (entriesInDoubt.isPresent()) {
       throw new IOException(source + " is only partly verified, because " + entriesInDoubt.get());
     }
+    printRecords(range);
     return 0;
+  }
+
+  /** Prints the lines of a replay by {@code tail}. */
+  private void printRecords(SequenceRange verified) throws IOException {
+    for (long sequence : shownSequences) {
+      if (sequence < verified.first() || sequence >= verified.next()) {
+        throw new IllegalArgumentException("--show " + sequence + " is not among " + verified);
+      }
+      var recorded = RecordedBatch.readBatch(source, sequence);
+      int index = (int) (sequence - recorded.batch().getFirstSequence());
+      new FeedPrinter(FeedPrinter.Format.JSONL, System.out)
+          .printRecords(recorded.batch(), recorded.results(), index, index + 1, true);
+    }
   }
 
   /** Checks the recording's checkpoints, and prints the result. */

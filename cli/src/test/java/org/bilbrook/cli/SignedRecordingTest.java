@@ -96,6 +96,7 @@ class SignedRecordingTest {
     assertFalse(Files.readString(recording, ISO_8859_1).contains("BUY 5"));
     assertOutput(0, "Verified 1 orders", "verify", recording, "--ca", getFile("fund"));
     assertOutput(0, "and 1 private results", "verify", recording);
+    assertOutput(0, output, "verify", recording, "--show=2,3");
     replaceText(recording, "FILL 5", "FILL 9");
     assertOutput(1, "private result 2 does not have the commitment", "verify", recording);
   }
