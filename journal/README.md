@@ -109,6 +109,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Market events](market-events.md)
 - [Private results, topics and snapshots](private-results.md)
 - [Signed checkpoints](signed-checkpoints.md)
+- [The start of `tail --from-snapshot`](snapshot-start.md)
 
 ## Runtime
 

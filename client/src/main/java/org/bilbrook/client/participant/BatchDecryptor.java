@@ -30,9 +30,14 @@ public final class BatchDecryptor {
 
   /** Creates a decryptor. The first call in a process takes a fraction of a second. */
   public BatchDecryptor() {
+    this(true);
+  }
 
-    BatchCipher.warmUp();
-    SessionTagCipher.warmUp();
+  BatchDecryptor(boolean isWarmUpNeeded) {
+    if (isWarmUpNeeded) {
+      BatchCipher.warmUp();
+      SessionTagCipher.warmUp();
+    }
   }
 
   /** Returns the digest of a result in a byte array, which is valid until the next call. */

@@ -66,7 +66,8 @@ public final class ParticipantClient implements Agent, AutoCloseable {
       ParticipantSettings settings,
       FeedListener listener,
       Network network) {
-    var decryptor = new BatchDecryptor();
+    // With topics the batches are short, and the warm-up would only delay the first.
+    var decryptor = new BatchDecryptor(settings.topics() == null);
     ParticipantClient client;
     try {
       client = new ParticipantClient(credentials, settings, network, decryptor, listener);

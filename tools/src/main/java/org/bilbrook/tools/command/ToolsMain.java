@@ -2,6 +2,7 @@ package org.bilbrook.tools.command;
 
 import java.util.List;
 import org.bilbrook.cli.BilbrookCommand;
+import org.bilbrook.cli.ClassPreloader;
 
 /** The command line with the measuring commands, which are not on a node's class path. */
 public final class ToolsMain {
@@ -21,6 +22,7 @@ public final class ToolsMain {
   private ToolsMain() {}
 
   public static void main(String[] arguments) {
+    ClassPreloader.startPreloading(arguments);
     System.exit(BilbrookCommand.executeCommand(SUBCOMMANDS, arguments));
   }
 }
