@@ -12,7 +12,6 @@ import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,9 +93,8 @@ class ResentOrderTest {
     assertOnlyExpiredOrdersAreRefused();
   }
 
-  /** The load ends with the outage, so all resent orders expire while the logon waits. */
+  /** The load ends with the outage, so all orders would expire if their resend waited. */
   @Test
-  @ExpectedFailure("journal/bugs/refusals-after-long-outage.md")
   void acceptsRecentResentOrdersOfWorkerThatCrashedInOutage() {
     startHandoverAfterOutage();
 

@@ -129,7 +129,8 @@ final class LogonProcessor {
       holdNs = hasOrders ? evictionTimeoutNs : 0;
       delayStartNs = hasOrders ? floorNs : delayStartNs;
     } else if (previousSource != null && hasOrders) {
-      if (isHandoverDue(request, previousSource)) {
+      boolean isHandoverDue = isHandoverDue(request, previousSource);
+      if (isHandoverDue || previousSource.isUnreachable()) {
         holdNs = previousSource.computeHoldNs(evictionTimeoutNs);
         // An order that the previous source had not received is late if that closed its slot.
         long closedNs =
@@ -138,8 +139,10 @@ final class LogonProcessor {
       }
       streams.continueSession(
           gatewayId, createSession(request, source, previous, previous.toPredecessor()));
-      if (holdNs > 0) {
+      if (isHandoverDue) {
         streams.abandonPredecessor(gatewayId);
+      } else if (holdNs > 0) {
+        streams.markResent(gatewayId);
       }
     } else {
       streams.closeSession(gatewayId, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
@@ -165,7 +168,7 @@ final class LogonProcessor {
     int gatewayId = request.gatewayId();
     long nextSequence = merger.getNextInputSequence(gatewayId);
     long nextOutcomeSequence = merger.getNextOutcomeSequence(gatewayId);
-    boolean canSkip = streams.isOverlapping(gatewayId);
+    boolean canSkip = streams.canSkipOrders(gatewayId);
     LongConsumer reply =
         firstResentSequence ->
             request
@@ -212,8 +215,8 @@ final class LogonProcessor {
 
   /**
    * A handover stalls the market, so only a failed source can be its cause. After a long outage,
-   * the gateway waits for one that may still reconnect if it stayed there so long that the retained
-   * orders outweigh the grace period, whose orders are refused if that source has crashed.
+   * one that may still reconnect is awaited if the gateway stayed there so long that the retained
+   * orders outweigh the grace period. The gateway resends meanwhile, in case it has crashed.
    */
   private boolean isHandoverDue(LogonRequest request, Source previousSource) {
     return previousSource.hasFailed()

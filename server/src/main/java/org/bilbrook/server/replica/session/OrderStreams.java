@@ -76,6 +76,20 @@ final class OrderStreams {
     return findOpenOverlap(gatewayId) != null;
   }
 
+  /** Returns whether the gateway's session need not repeat what its predecessor has received. */
+  boolean canSkipOrders(int gatewayId) {
+    SessionOverlap overlap = findOpenOverlap(gatewayId);
+    return overlap != null && !overlap.isResent;
+  }
+
+  /** Records that the gateway's session repeats its predecessor's pending orders. */
+  void markResent(int gatewayId) {
+    SessionOverlap overlap = findOpenOverlap(gatewayId);
+    if (overlap != null) {
+      overlap.isResent = true;
+    }
+  }
+
   /** Returns the gateways of the sessions whose runs the leader accepts from {@code source}. */
   Map<Long, Integer> findGatewayIdsBySession(Source source) {
     var gatewayIdsBySession = new LinkedHashMap<Long, Integer>();
@@ -183,7 +197,9 @@ final class OrderStreams {
         continue;
       }
       overlap.ageNs += elapsedNs;
-      if (overlap.source.hasFailed()) {
+      if (overlap.source.hasFailed() && overlap.isResent) {
+        finishOverlap(overlap);
+      } else if (overlap.source.hasFailed()) {
         // The client's next logon is a handover from the failed source.
         Session session = sessions.getSession(id);
         closePredecessor(id);

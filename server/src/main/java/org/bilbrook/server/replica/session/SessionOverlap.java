@@ -31,6 +31,9 @@ final class SessionOverlap {
   /** For the orders that neither session has. */
   RefusalReason gapReason = RefusalReason.WINDOW_CLOSED;
 
+  /** Whether the next session repeats the pending orders, and so needs no predecessor. */
+  boolean isResent;
+
   long ageNs;
   boolean isCloseRequested;
 
