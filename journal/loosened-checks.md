@@ -68,7 +68,7 @@ checker between `e81c9a70` and `881b8f0b`. "Fails" and "passes" mean that the ol
 
 | Change | Finding | Now |
 |---|---|---|
-| `ResentOrderTest` has 1 s more load (`f604c398`) | Fails, and passes without that commit's wait for a disconnected worker. The wait refuses 6,302 punctual orders instead of 4,704. That is a [recorded cost](bugs/refusals-after-long-outage.md), but the added load supplied other orders that met the assertion | The old form is the expected failure `acceptsRecentResentOrdersOfWorkerThatCrashedInOutage` |
+| `ResentOrderTest` has 1 s more load (`f604c398`) | Fails, and passes without that commit's wait for a disconnected worker. The wait refuses 6,302 punctual orders instead of 4,704. That is a [recorded cost](bugs/refusals-after-long-outage.md), but the added load supplied other orders that met the assertion | The old form is `acceptsRecentResentOrdersOfWorkerThatCrashedInOutage`, which passes since the gateway resends during the wait |
 | `ControlServiceTest` starts a second replica (`5b3bd942`) | Fails. Requiring a majority for a new epoch is right. But in the old setting the node keeps a revoked token, and `firm revoke` counts it as confirmed | An expected failure shows [the bug](bugs/previous-epoch-confirms-revocation.md) |
 
 ### Changes that lost strictness

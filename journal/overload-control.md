@@ -52,6 +52,17 @@ A temporary patch of the checker timed the refusals. An ingress was drained in b
 
 A surge without a throttle saturated the load generator first, and measured nothing.
 
+## A surge after a load near the capacity
+
+The slowest outcome then took 496 to 618 ms in nine seeds, against under 300 ms without that load. The peak rate is the true capacity there, so the full 250 ms of queue built up before shedding began.
+
+| Option | Result |
+|---|---|
+| Start every overload at a shorter queue | Not built: after an ingress fails, the survivor's doubled rate and the resends would be shed |
+| **Start at 120 ms if the demand, without resent orders, is three times the peak rate** | 345 to 453 ms in eight seeds, with and without a pause of 1 s before the surge |
+
+The test is `CpuShortageTest.excessLoadAfterLoadNearCapacityIsRefusedQuickly`. Its earlier load is just below the capacity, whereas that of the first figures was just above.
+
 ## Wrong guesses
 
 - A shorter target alone was expected to suffice. One burst of outcomes ended the overload, and the next start needed a new excess above a peak that the burst had raised.
@@ -63,7 +74,6 @@ A surge without a throttle saturated the load generator first, and measured noth
 ## What remains
 
 - When all 30 gateways are equally heavy, one of two seeds took 529 ms at the start of the surge.
-- Shortly after a load near the capacity, the slowest outcome of a surge took 513 to 623 ms in eight seeds, against 270 to 292 ms in three without that load. No test covers this case.
 - A gateway that offers more than its worker can read waits in its own buffer. At 800,000 orders a second on a saturated worker, its refusals took 1.4 s.
 - Workers tend toward equal shares, so the limit of a gateway depends on its worker's other gateways.
 - A loss of capacity at a steady load still counts as a fault for about 3 s, in which the backlog grows.

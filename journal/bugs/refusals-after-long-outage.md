@@ -19,12 +19,13 @@ live client's session. That timer now stops while the gateway's logon is deferre
 | Case | Fix |
 |---|---|
 | An outage over 10 s refused the orders from then on, because the worker closed its sessions | It keeps them. The client compares two workers' progress, which tells an outage from one worker's isolation |
+| The worker had crashed, and the last 800 ms of orders expired during the 1 s that the leader waited for it. This had been listed as a limit in principle, but both cases can be served | The gateway resends at once, and the leader buffers those runs during the wait. It uses them if the worker stays away, and skips the duplicates if it returns |
 | An ingress was drained while it resent its backlog, and the part older than 800 ms was refused | Its gateways move without a resend, and it delivers the rest |
 
-A gateway that loses its worker during an outage remains a [limit in principle](../../docs/concepts/limits.md#an-ingress-that-crashes-in-a-long-outage).
+Refusing the older orders of a crashed worker remains a [limit in principle](../../docs/concepts/limits.md#an-ingress-that-crashes-in-a-long-outage).
 
 **Cost.** After such an outage, an ingress that stays away and whose gateways do not leave it stops the market for 1 s more.
-So does one that crashes over 1.8 s into the outage, whose gateways then have 1 s more of their orders refused.
+So does one that crashes over 1.8 s into the outage.
 
 
 **Test.** `LongOutageTest` and `SessionEndTest.publishesNoEndWhileReconnectionIsDeferred`. 

@@ -49,6 +49,11 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
     return isStreamClosed;
   }
 
+  /** Only a client has a connect time, from its first poll on. */
+  boolean isAccepted() {
+    return peer != null && connectTimeNs < 0;
+  }
+
   void blockOutput() {
     isOutputBlocked = true;
   }

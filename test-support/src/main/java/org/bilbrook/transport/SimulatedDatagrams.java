@@ -76,15 +76,13 @@ public final class SimulatedDatagrams {
             >= MAX_QUEUED_COUNT;
   }
 
-  int deliverDatagrams() {
-    int count = 0;
-    for (; !queue.isEmpty() && queue.element().arrivalTimeNs() <= simulation.getTimeNs(); count++) {
-      Datagram datagram = queue.remove();
-      cpuAccount.chargeReceivedDatagram(datagram.weight(), datagram.bytes().capacity());
-      datagram
-          .handler()
-          .onDatagram(datagram.bytes(), datagram.bytes().capacity(), clock.nanoTime());
-    }
-    return count;
+  boolean hasArrivedBy(long timeNs) {
+    return !queue.isEmpty() && queue.element().arrivalTimeNs() <= timeNs;
+  }
+
+  void deliverDatagram() {
+    Datagram datagram = queue.remove();
+    cpuAccount.chargeReceivedDatagram(datagram.weight(), datagram.bytes().capacity());
+    datagram.handler().onDatagram(datagram.bytes(), datagram.bytes().capacity(), clock.nanoTime());
   }
 }

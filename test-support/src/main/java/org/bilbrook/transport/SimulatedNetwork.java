@@ -3,8 +3,10 @@ package org.bilbrook.transport;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ public final class SimulatedNetwork implements Network {
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private final List<Agent> agents = new ArrayList<>();
   private final SimulatedDatagrams datagrams;
+  private final Queue<SimulatedConnection> deferredConnections = new ArrayDeque<>();
+  private long maxPollDurationNs = Long.MAX_VALUE;
+  private long passStartNs;
   private int connectCount;
   private boolean isPaused;
   private boolean isClosed;
@@ -98,9 +103,23 @@ public final class SimulatedNetwork implements Network {
 
   @Override
   public int poll() {
-    int workCount = datagrams.deliverDatagrams();
+    boolean isPassContinued = hasDeferredInput();
+    passStartNs = isPassContinued ? passStartNs : simulation.getTimeNs();
+    int workCount = 0;
+    while ((workCount == 0 || !isPollOverdue()) && datagrams.hasArrivedBy(passStartNs)) {
+      datagrams.deliverDatagram();
+      workCount++;
+    }
+    while (!deferredConnections.isEmpty() && !isClosed && (workCount == 0 || !isPollOverdue())) {
+      workCount += deferredConnections.remove().poll();
+    }
     for (int i = 0; i < connections.size() && !isClosed; i++) {
-      workCount += connections.get(i).poll();
+      SimulatedConnection connection = connections.get(i);
+      if (!connection.isAccepted() || !(isPassContinued || isPollOverdue())) {
+        workCount += connection.poll();
+      } else if (!isPassContinued) {
+        deferredConnections.add(connection);
+      }
     }
     if (!isClosed) {
       connections.removeIf(SimulatedConnection::isStreamClosed);
@@ -114,6 +133,17 @@ public final class SimulatedNetwork implements Network {
   @Override
   public int awaitAndPoll(long timeoutNs) {
     return poll();
+  }
+
+  /** The duration of a poll is the CPU time that it has been charged. */
+  @Override
+  public void limitPollDuration(long maxDurationNs) {
+    maxPollDurationNs = maxDurationNs;
+  }
+
+  @Override
+  public boolean hasDeferredInput() {
+    return !deferredConnections.isEmpty();
   }
 
   @Override
@@ -186,5 +216,9 @@ public final class SimulatedNetwork implements Network {
     }
     flush();
     return workCount;
+  }
+
+  private boolean isPollOverdue() {
+    return cpuAccount.getRemainingNs() >= maxPollDurationNs;
   }
 }

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -518,6 +519,35 @@ class NioNetworkTest {
     waitUntil(reply::isDone);
 
     assertArrayEquals(new byte[] {3, 0, 0, 0, 1, 2, 3}, reply.get());
+  }
+
+  @Test
+  void limitedPollDefersAcceptedConnectionsAndStillReadsOpenedOnes() {
+    int connectionCount = 5;
+    InetSocketAddress address = listen(Security.PLAIN);
+    for (int index = 0; index < connectionCount; index++) {
+      network.connect(address, Security.PLAIN, client);
+    }
+    waitUntil(() -> client.connections.size() + server.connections.size() == 2 * connectionCount);
+    var readers = new HashSet<Connection>();
+    for (Connection accepted : server.connections) {
+      accepted.setHandler(
+          (source, buffer, offset, length, timeNs) -> clock.advance(readers.add(source) ? 1 : 0));
+    }
+    network.limitPollDuration(2);
+
+    for (int expectedCount : new int[] {2, 4, 5}) {
+      // Loopback delivers within the write.
+      client.connections.forEach(connection -> connection.send(MESSAGE, 0, 3));
+      server.connections.getFirst().send(MESSAGE, 0, 3);
+      network.flush();
+      client.messages.clear();
+      network.poll();
+
+      assertEquals(1, client.messages.size());
+      assertEquals(expectedCount, readers.size());
+      assertEquals(expectedCount < connectionCount, network.hasDeferredInput());
+    }
   }
 
   @Test

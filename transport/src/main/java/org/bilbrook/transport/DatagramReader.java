@@ -4,8 +4,8 @@ import java.nio.channels.DatagramChannel;
 
 /** Passes the datagrams of one non-blocking socket to a {@link DatagramHandler}. */
 public interface DatagramReader {
-  /** More than the socket buffer holds, so that a poll reads all that arrived before it. */
-  int MAX_DATAGRAMS_PER_POLL = 8192;
+  /** For one call of {@link #readDatagrams}. */
+  int MAX_DATAGRAM_COUNT = 128;
 
   /** Makes one system call for each datagram, on any operating system and on Java 17. */
   Factory PORTABLE = NioDatagramReader::new;
@@ -19,8 +19,10 @@ public interface DatagramReader {
   }
 
   /**
-   * Reads until the socket is empty or closed, or {@link #MAX_DATAGRAMS_PER_POLL} have been read. A
+   * Reads until the socket is empty or closed, or {@link #MAX_DATAGRAM_COUNT} have been read. A
    * datagram is truncated to {@link DatagramSender#MAX_DATAGRAM_LENGTH}, and an error is a loss.
+   *
+   * @return whether the socket may have more
    */
-  void readDatagrams();
+  boolean readDatagrams();
 }

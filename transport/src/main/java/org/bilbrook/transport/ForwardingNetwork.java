@@ -34,6 +34,16 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public void limitPollDuration(long maxDurationNs) {
+    network.limitPollDuration(maxDurationNs);
+  }
+
+  @Override
+  public boolean hasDeferredInput() {
+    return network.hasDeferredInput();
+  }
+
+  @Override
   public void flush() {
     network.flush();
   }

@@ -30,6 +30,18 @@ public interface Network extends AutoCloseable {
   int poll();
 
   /**
+   * Makes a poll that has run for {@code maxDurationNs} defer the remaining accepted connections.
+   * The next polls read those before any other input, except from the connections that this network
+   * opened. The thread's timers then keep running under any load.
+   */
+  default void limitPollDuration(long maxDurationNs) {}
+
+  /** Returns whether the last poll left input unread because of {@link #limitPollDuration}. */
+  default boolean hasDeferredInput() {
+    return false;
+  }
+
+  /**
    * Like {@link #poll()}, but first blocks until a connection is ready, {@link #wakeup()} is called
    * or about {@code timeoutNs} has elapsed.
    */

@@ -93,6 +93,10 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
     return handshakeDurationNs;
   }
 
+  boolean isAccepted() {
+    return acceptor != null;
+  }
+
   String getRemoteHost() {
     return remoteHost;
   }

@@ -20,10 +20,12 @@ final class NioDatagramReader implements DatagramReader {
   }
 
   @Override
-  public void readDatagrams() {
-    for (int count = 0; count < MAX_DATAGRAMS_PER_POLL && tryReceiveDatagram(); count++) {
+  public boolean readDatagrams() {
+    int count = 0;
+    for (; count < MAX_DATAGRAM_COUNT && tryReceiveDatagram(); count++) {
       handler.onDatagram(inputView, input.position(), clock.recordRead());
     }
+    return count == MAX_DATAGRAM_COUNT;
   }
 
   private boolean tryReceiveDatagram() {

@@ -11,6 +11,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -34,6 +35,9 @@ public final class NioNetwork implements Network {
   private static final int MAINTENANCE_PASSES_PER_TRIM = 20;
   private static final long NANOS_PER_MILLI = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** More than the socket buffer holds, so that a pass reads all that arrived before it. */
+  private static final int MAX_DATAGRAM_READS_PER_PASS = 8192 / DatagramReader.MAX_DATAGRAM_COUNT;
+
   private final NanoClock clock;
   private final @Nullable NanoClock unslewedClock = RawMonotonicClock.findUnslewedClock();
   private final ReceiveClock receiveClock;
@@ -43,8 +47,11 @@ public final class NioNetwork implements Network {
   private final ConnectionScheduler scheduler = new ConnectionScheduler(this::logHandlerError);
   private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final List<SelectionKey> readyKeys = new ArrayList<>();
+  private final Queue<SelectionKey> deferredKeys = new ArrayDeque<>();
   private final Consumer<SelectionKey> readyKeyCollector = readyKeys::add;
   private DatagramReader.Factory datagramReaderFactory = DatagramReader.PORTABLE;
+  private long maxPollDurationNs = Long.MAX_VALUE;
+  private int datagramReadCount;
   private long nextMaintenanceTimeNs;
   private long maintenancePassCount;
   private boolean isHandlerErrorLogged;
@@ -142,7 +149,7 @@ public final class NioNetwork implements Network {
   @Override
   public int awaitAndPoll(long timeoutNs) {
     flush();
-    if (scheduler.hasEvents()) {
+    if (scheduler.hasEvents() || hasDeferredInput()) {
       selectKeys(0);
     } else if (timeoutNs >= NANOS_PER_MILLI) {
       isSelecting = true;
@@ -159,6 +166,16 @@ public final class NioNetwork implements Network {
     }
     isWakeupRequested = false;
     return processEvents();
+  }
+
+  @Override
+  public void limitPollDuration(long maxDurationNs) {
+    maxPollDurationNs = maxDurationNs;
+  }
+
+  @Override
+  public boolean hasDeferredInput() {
+    return !deferredKeys.isEmpty();
   }
 
   @Override
@@ -292,16 +309,9 @@ public final class NioNetwork implements Network {
   }
 
   private int processEvents() {
-    int workCount = readyKeys.size();
-    for (int i = 0; i < readyKeys.size(); i++) {
-      Object attachment = readyKeys.get(i).attachment();
-      if (attachment instanceof NioConnection connection) {
-        connection.processReadiness();
-      } else if (attachment instanceof DatagramReader reader) {
-        reader.readDatagrams();
-      } else {
-        ((NioListener) attachment).acceptConnections();
-      }
+    int workCount = readyKeys.size() + deferredKeys.size();
+    if (workCount > 0) {
+      processKeys();
     }
     for (Runnable task = completions.poll(); task != null; task = completions.poll()) {
       task.run();
@@ -317,6 +327,45 @@ public final class NioNetwork implements Network {
     workCount += scheduler.deliverEvents();
     flush();
     return workCount;
+  }
+
+  /** Selected keys stay ready, so those that a continued pass skips are in the next pass. */
+  private void processKeys() {
+    boolean isPassContinued = hasDeferredInput();
+    long startNs = clock.nanoTime();
+    for (int i = 0; i < readyKeys.size(); i++) {
+      SelectionKey key = readyKeys.get(i);
+      if (key.attachment() instanceof NioConnection connection
+          && (maxPollDurationNs == Long.MAX_VALUE || !connection.isAccepted())) {
+        connection.processReadiness();
+      } else if (!isPassContinued) {
+        deferredKeys.add(key);
+      }
+    }
+    while (hasDeferredInput()) {
+      if (tryFinishKey(deferredKeys.element())) {
+        deferredKeys.remove();
+        datagramReadCount = 0;
+      }
+      if (hasDeferredInput() && clock.nanoTime() - startNs >= maxPollDurationNs) {
+        return;
+      }
+    }
+  }
+
+  /** Returns false if the key's socket has more datagrams for this pass. */
+  private boolean tryFinishKey(SelectionKey key) {
+    if (!key.isValid()) {
+      return true;
+    }
+    if (key.attachment() instanceof NioConnection connection) {
+      connection.processReadiness();
+    } else if (key.attachment() instanceof DatagramReader reader) {
+      return !reader.readDatagrams() || ++datagramReadCount == MAX_DATAGRAM_READS_PER_PASS;
+    } else {
+      ((NioListener) key.attachment()).acceptConnections();
+    }
+    return true;
   }
 
   private void runMaintenance(long nowNs) {

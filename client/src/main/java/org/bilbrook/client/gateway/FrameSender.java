@@ -261,6 +261,10 @@ final class FrameSender {
       connection.commit(GatewayMessages.FRAME_HEADER_LENGTH + runLength);
       orders.markRunSent();
       sentLength += runLength;
+      if (connection.getQueuedBytes() >= MAX_QUEUED_BYTES) {
+        // A backlog that waited for the next call would be late alone after a shared stall.
+        connection.flush();
+      }
     }
     connection.flush();
     // The stream delivers these orders, or the session ends.

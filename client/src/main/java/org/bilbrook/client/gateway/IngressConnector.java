@@ -281,7 +281,6 @@ final class IngressConnector {
 
     @Override
     public void startSession(Endpoint endpoint, String reason) {
-
       sendLogon(getLink(endpoint));
     }
 

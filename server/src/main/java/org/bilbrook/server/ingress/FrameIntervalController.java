@@ -21,6 +21,9 @@ final class FrameIntervalController {
   /** Behind such a backlog a short interval gains nothing, and fewer runs speed up the leader. */
   private static final long TARGET_BACKLOG_AGE_NS = MILLISECONDS.toNanos(100);
 
+  /** Frames that wait in the sockets for this many intervals are more than the worker can use. */
+  private static final double TARGET_READ_DELAY_IN_INTERVALS = 2;
+
   /** Below this share of {@code max_frames_per_second}, frames are not the cause of any load. */
   private static final double MIN_FRAME_RATE_SHARE = 0.25;
 
@@ -48,6 +51,7 @@ final class FrameIntervalController {
   private long requiredIntervalNs;
   private double utilization;
   private double latenessShare;
+  private double readLoad;
   private double minUtilization;
   private boolean isBusy;
   private long busyStartNs;
@@ -77,6 +81,12 @@ final class FrameIntervalController {
     stalledNs += Math.max(0, Math.max(0, (isBusy ? busyStartNs : nowNs) - cycleEndNs) - maxIdleNs);
     isBusy = false;
     cycleEndNs = nowNs;
+  }
+
+  /** Records, once in each period, for how long a frame may have waited in its socket. */
+  void recordReadDelay(long delayNs, long intervalNs) {
+    double load = Math.min(2 * MAX_LOAD, delayNs / (TARGET_READ_DELAY_IN_INTERVALS * intervalNs));
+    readLoad += (load - readLoad) / SMOOTHING_PERIOD_COUNT;
   }
 
   long getRequiredIntervalNs() {
@@ -120,6 +130,7 @@ final class FrameIntervalController {
       }
       load = Math.max(load, (double) backlogAgeNs / TARGET_BACKLOG_AGE_NS);
     }
+    load = Math.max(load, readLoad);
     requiredIntervalNs =
         Math.clamp(
             (long) (intervalNs * (1 + GAIN * (Math.min(load, MAX_LOAD) - 1))),

@@ -7,6 +7,7 @@ import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.GatewayClockEstimator;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.core.clock.WorkerClocks;
+import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Network;
@@ -36,6 +37,7 @@ final class FrameProcessor {
   private final IngressMonitor monitor;
   private final WorkerClocks clocks;
   private final DeferredReplies deferredReplies = new DeferredReplies();
+  private long drainTimeNs;
 
   FrameProcessor(
       IngressConfig config,
@@ -89,6 +91,11 @@ final class FrameProcessor {
     }
   }
 
+  /** Records that every frame that arrived before {@code timeNs} has been processed. */
+  void setDrainTimeNs(long timeNs) {
+    drainTimeNs = timeNs;
+  }
+
   /** Sends the deferred replies that are due, and returns their count. */
   int sendDeferredReplies(SessionTable sessions, long nowNs) {
     int replyCount = 0;
@@ -111,7 +118,10 @@ final class FrameProcessor {
 
   private boolean isReplyDue(GatewaySession session, long nowNs) {
     boolean hasOutcomes = session.unsentOutcomesLength > 0;
-    return pacer.countFrame(session.pace, hasOutcomes, nowNs - session.lastReplyTimeNs)
+    long timeSinceReplyNs = nowNs - session.lastReplyTimeNs;
+    // The frames of one read share a receive time, and one reply serves such a backlog.
+    boolean isAnswered = timeSinceReplyNs == 0 && nowNs - drainTimeNs > pacer.getIntervalNs();
+    return (pacer.countFrame(session.pace, hasOutcomes, timeSinceReplyNs) && !isAnswered)
         || (!session.isPublisher() && pacer.isAnnouncementUrgent(session.pace));
   }
 
@@ -164,7 +174,10 @@ final class FrameProcessor {
           probe, probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs), marketBoundNs);
       long leadNs = probe.getReadingNs() - session.estimator.getCorrectionNs() - marketTimeNs;
       boolean isOutOfRange =
-          session.estimator.getStatus() == ClockStatus.OFFSET_BEYOND_WINDOW || leadNs > maxWindowNs;
+          session.estimator.getStatus() == ClockStatus.OFFSET_BEYOND_WINDOW
+              || leadNs > maxWindowNs
+              || (session.estimator.getBoundNs() >= BoundLimits.MAX_INGRESS_BOUND_NS
+                  && !session.handover.isResending());
       session.rangeCheck.recordProbe(isOutOfRange, marketTimeNs, marketClock);
     }
     if (frame.orderCount > 0) {

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One ingress thread: a source of fragments for the leader, with its own port and its own gateways.
- * {@link #doWork()} must alternate with polls of the network, because it assumes that each poll has
- * read everything that arrived before the previous call.
+ * {@link #doWork()} must alternate with polls of the network, because it assumes that a pass over
+ * the sockets has read everything that arrived before the call that preceded its first poll.
  */
 public final class IngressWorker implements Agent {
   private static final long SCAN_INTERVAL_NS = MICROSECONDS.toNanos(15);
@@ -38,6 +38,9 @@ public final class IngressWorker implements Agent {
   private static final long MAX_CONFIRMATION_DELAY_NS = MILLISECONDS.toNanos(30);
   private static final long MAINTENANCE_INTERVAL_NS = MILLISECONDS.toNanos(10);
   private static final long STATUS_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+  /** A saturated worker must not look silent. See journal/bugs/collapse-under-steal-time.md. */
+  private static final long MAX_POLL_DURATION_NS = MILLISECONDS.toNanos(2);
 
   /** A gateway that sends no frame still hears from the worker this often. */
   private static final long MAX_REPLY_INTERVAL_NS = MILLISECONDS.toNanos(30);
@@ -77,6 +80,8 @@ public final class IngressWorker implements Agent {
   private final Listener listener;
 
   private FirmRegistry registry = FirmRegistry.NOT_LOADED;
+  private final Network network;
+  private long passStartNs;
   private long drainTimeNs;
   private long stallStartNs;
   private long repairEndNs;
@@ -113,7 +118,9 @@ public final class IngressWorker implements Agent {
     leader = new LeaderLink(config, network, progress, new LeaderListener());
     admission = new OrderAdmission(fragments, closer, shedder, monitor, marketClock, maxWindowNs);
     clocks = new WorkerClocks(config.sourceId(), config.clockSettings());
+    this.network = network;
     network.enableArrivalTimes();
+    network.limitPollDuration(MAX_POLL_DURATION_NS);
     processor =
         new FrameProcessor(
             config, network, clocks, admission, controller, pacer, replies, fragments, monitor);
@@ -147,6 +154,7 @@ public final class IngressWorker implements Agent {
       replies.offerDatagrams(config.random());
     }
     repairEndNs = nowNs;
+    passStartNs = nowNs;
     drainTimeNs = nowNs;
     scanDueNs = nowNs;
     linkDueNs = nowNs;
@@ -174,12 +182,17 @@ public final class IngressWorker implements Agent {
   @Override
   public int doWork() {
     long nowNs = clock.nanoTime();
+    if (!network.hasDeferredInput()) {
+      drainTimeNs = passStartNs;
+      passStartNs = nowNs;
+    }
     controller.recordCycleEnd(nowNs);
     if (nowNs - drainTimeNs > MIN_LOSSY_STALL_NS && nowNs - repairEndNs >= 0) {
       stallStartNs = drainTimeNs;
       repairEndNs = nowNs + REPAIR_TIME_NS;
     }
     frames.setDrainTimeNs(drainTimeNs);
+    processor.setDrainTimeNs(drainTimeNs);
     int workCount = 0;
     if (nowNs - scanDueNs >= 0) {
       scanDueNs = nowNs + SCAN_INTERVAL_NS;
@@ -197,7 +210,6 @@ public final class IngressWorker implements Agent {
       maintenanceDueNs = nowNs + MAINTENANCE_INTERVAL_NS;
       maintainSessions(nowNs);
     }
-    drainTimeNs = nowNs;
     return workCount + processor.sendDeferredReplies(sessions, nowNs);
   }
 
@@ -353,6 +365,7 @@ public final class IngressWorker implements Agent {
       framesPerSecond += pacer.computeFrameRate(openSessions.get(index).pace);
     }
     pacer.setFrameRate(framesPerSecond);
+    controller.recordReadDelay(nowNs - drainTimeNs, pacer.getIntervalNs());
     controller.endPeriod(
         pacer.getIntervalNs(),
         framesPerSecond,
@@ -372,7 +385,12 @@ public final class IngressWorker implements Agent {
       }
     }
     sessions.reportFinalConfirmation(session);
-    if (nowNs - session.lastReplyTimeNs >= MAX_REPLY_INTERVAL_NS) {
+    if (nowNs - session.lastReplyTimeNs < MAX_REPLY_INTERVAL_NS) {
+      return;
+    }
+    if (session.isEstablished && nowNs - drainTimeNs > MAX_REPLY_INTERVAL_NS) {
+      replies.sendKeepalive(session, nowNs);
+    } else {
       replies.sendReply(session, nowNs);
     }
   }

@@ -65,6 +65,9 @@ final class LoadShedder {
 
   /** Counts {@code length} bytes that {@code session} offers, and returns whether they fit. */
   boolean admitBytes(GatewaySession session, int length) {
+    if (!session.handover.isResending()) {
+      session.load.recordDemand(length);
+    }
     return session.load.admitBytes(length, byteLimit, exemptBacklogBytes);
   }
 

@@ -25,6 +25,12 @@ final class OverloadDetector {
   private static final long MAX_QUEUE_NS = MILLISECONDS.toNanos(250);
 
   /**
+   * From this multiple of the peak rate to the next, that queue falls to the target, because it
+   * grows further while shedding starts. The gateways of a failed ingress only double the demand.
+   */
+  private static final double MIN_SURGE_FACTOR = 2;
+
+  /**
    * Every worker may queue this much beyond the target. Being equal for all, it moves their rates
    * toward equal shares.
    */
@@ -151,7 +157,7 @@ final class OverloadDetector {
           (isCausedByLoad || isSheddingOutage)
               && nowNs - limitTimeNs < scaleDurationNs(CAPACITY_MEASUREMENT_NS);
     } else if (ageNs > IN_FLIGHT_AGE_NS
-        && (isSheddingOutage || excessLength > computeMaxExcessLength(ageNs))) {
+        && (isSheddingOutage || excessLength > computeMaxExcessLength(ageNs, demandBytesPerNs))) {
       isOverloaded = true;
       limitTimeNs = nowNs;
       // The slow average still shows the load before the surge.
@@ -178,9 +184,12 @@ final class OverloadDetector {
             peakBytesPerNs * PEAK_TIME_CONSTANT_NS / (PEAK_TIME_CONSTANT_NS + elapsedNs));
   }
 
-  private double computeMaxExcessLength(long ageNs) {
+  private double computeMaxExcessLength(long ageNs, double demandBytesPerNs) {
+    double surgeBytesPerNs =
+        Math.clamp(demandBytesPerNs - MIN_SURGE_FACTOR * peakBytesPerNs, 0, peakBytesPerNs);
     return BASE_QUEUE_LENGTH
         + BURST_LENGTH * Math.max(0, 1 - (double) ageNs / MAX_BURST_AGE_NS)
-        + Math.max(peakBytesPerNs, fastBytesPerNs) * (MAX_QUEUE_NS + baseDelayNs);
+        + Math.max(peakBytesPerNs, fastBytesPerNs) * (MAX_QUEUE_NS + baseDelayNs)
+        - surgeBytesPerNs * (MAX_QUEUE_NS - TARGET_QUEUE_NS);
   }
 }

@@ -109,6 +109,19 @@ final class ReplyWriter {
     session.lastReplyTimeNs = nowNs;
   }
 
+  /**
+   * Like {@link #sendReply} without the status, for a worker that is behind with its sockets. The
+   * gateway would take a status that lacks its frames as a fault of their path.
+   */
+  void sendKeepalive(GatewaySession session, long nowNs) {
+    if (!sendOutcomes(session)) {
+      session.connection.close("the gateway does not read its messages");
+    }
+    sendServerStatus(session.connection);
+    session.serverStatusTimeNs = nowNs;
+    session.lastReplyTimeNs = nowNs;
+  }
+
   void sendLogonAccepted(GatewaySession session, long epoch) {
     LogonAcceptedEncoder message =
         new LogonAcceptedEncoder()

@@ -18,12 +18,15 @@ final class SessionLoad {
 
   private long backlogStartSequence;
 
+  void recordDemand(int length) {
+    offeredBytes += length;
+  }
+
   /**
-   * Counts {@code length} offered bytes, and returns whether they fit the period's {@code
-   * byteLimit}, or a backlog of {@code exemptBacklogBytes}.
+   * Counts {@code length} bytes if they fit the period's {@code byteLimit}, or a backlog of {@code
+   * exemptBacklogBytes}, and returns whether they do.
    */
   boolean admitBytes(int length, long byteLimit, long exemptBacklogBytes) {
-    offeredBytes += length;
     if (backlogBytes + length > exemptBacklogBytes) {
       if (chargedBytes >= byteLimit) {
         return false;

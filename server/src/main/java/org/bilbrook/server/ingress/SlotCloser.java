@@ -190,7 +190,7 @@ final class SlotCloser {
   /** Limits {@code punctualThroughNs} by the watermarks of the late gateways that stay awaited. */
   private long chargeLateWindows(long punctualThroughNs, long drainTimeNs, boolean areAllLate) {
     long lateFirmCount = countLateFirms();
-    // Some gateway is the last to recover from a shared stall, which must not use up its credit.
+    // Some gateway is the last to recover from a shared stall, which must not end its wait.
     if (lateFirmCount >= peakFirmCount || drainTimeNs > peakEndNs) {
       peakFirmCount = lateFirmCount;
       peakEndNs = drainTimeNs + 2 * maxWindowNs;
@@ -199,6 +199,8 @@ final class SlotCloser {
       // Gateways on demand may be in the same stall, and their orders may arrive last.
       graceEndNs = drainTimeNs + settings.slackNs();
     }
+    // The rest of a longer step is this worker's own delay, which can hide a shared stall.
+    long elapsedNs = Math.min(drainTimeNs - previousDrainTimeNs, maxWindowNs / 2);
     if (lateFirmCount >= MIN_CONGESTED_FIRM_COUNT) {
       sharedLatenessNs += drainTimeNs - previousDrainTimeNs;
     }
@@ -206,9 +208,9 @@ final class SlotCloser {
     for (int index = 0; index < lateWindows.size(); index++) {
       GatewayWindow window = lateWindows.get(index);
       long latenessNs = drainTimeNs - window.dueNs;
-      long waitedNs = Math.min(latenessNs, drainTimeNs - previousDrainTimeNs);
+      long waitedNs = Math.min(latenessNs, elapsedNs);
       long chargeNs = Math.ceilDiv(waitedNs, peakFirmCount * peakFirmCount);
-      window.stallChargeNs += Math.ceilDiv(waitedNs, lateFirmCount * lateFirmCount);
+      window.stallChargeNs += chargeNs;
       window.isAwaited =
           window.firmCredit.creditNs.takeTokens(chargeNs, drainTimeNs) == chargeNs
               && window.stallChargeNs <= maxWindowNs

@@ -59,11 +59,11 @@ public final class BatchDatagramReader implements DatagramReader {
   }
 
   @Override
-  public void readDatagrams() {
+  public boolean readDatagrams() {
     int batchSize = MAX_BATCH_SIZE;
     // The descriptor of a closed channel may belong to another socket by now.
     for (int count = 0;
-        batchSize == MAX_BATCH_SIZE && count < MAX_DATAGRAMS_PER_POLL && channel.isOpen();
+        batchSize == MAX_BATCH_SIZE && count < MAX_DATAGRAM_COUNT && channel.isOpen();
         count += batchSize) {
       batchSize = receiveBatch();
       long receiveTimeNs = clock.recordRead();
@@ -72,6 +72,7 @@ public final class BatchDatagramReader implements DatagramReader {
         handler.onDatagram(datagrams[index], headers.getMessageLength(index), receiveTimeNs);
       }
     }
+    return batchSize == MAX_BATCH_SIZE;
   }
 
   /** Returns the number of datagrams, or -1 if the socket is empty or has an error. */

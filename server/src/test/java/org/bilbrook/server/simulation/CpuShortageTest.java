@@ -1,5 +1,6 @@
 package org.bilbrook.server.simulation;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static org.bilbrook.server.simulation.ScriptedRun.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,10 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.transport.ExpectedFailure;
+import org.bilbrook.transport.SimulatedCpu;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The whole system while CPU is short and no node fails. A failure prints a timeline, and {@code
@@ -71,6 +75,22 @@ class CpuShortageTest {
     assertNoAction();
   }
 
+  /** One pass over a worker's sockets then takes longer than its silence timeout. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2})
+  void saturatedIngressKeepsItsGateways(double coreCount) {
+    long startNs = run.simulation.getTimeNs();
+    List<SimulatedCpu> cpus =
+        List.of(run.cpusByMachine.get("ingress-1"), run.cpusByMachine.get("ingress-2"));
+    cpus.forEach(cpu -> cpu.setCoreCount(coreCount));
+    run.runForMs(5000);
+    cpus.forEach(cpu -> cpu.setCoreCount(LoadedRun.CORE_COUNT));
+
+    assertRecovery();
+    assertNoAction();
+    assertResults(cluster.ledger.listEntries(startNs, Long.MAX_VALUE), ALL_ACKNOWLEDGED);
+  }
+
   @Test
   void stealTimeRefusesNoOrderAndMovesNoGateway() {
     long startNs = run.simulation.getTimeNs();
@@ -118,6 +138,43 @@ class CpuShortageTest {
     run.runForMs(1500);
 
     assertResults(cluster.ledger.listEntries(startNs, Long.MAX_VALUE), ALL_ACKNOWLEDGED);
+  }
+
+  /** The bound of the limit "Gateways that all fall silent" in docs/concepts/limits.md. */
+  @Test
+  void reconnectionOfEveryClientRefusesOnlyOrdersBeforeEachLogon() {
+    long resetTimeNs = run.simulation.getTimeNs();
+    long[] logonTimesNs = new long[LoadedRun.TRADER_COUNT];
+    resetClientConnections();
+    for (int elapsedMs = 0; elapsedMs < 1500; elapsedMs++) {
+      run.runForMs(1);
+      for (int id = 0; id < logonTimesNs.length; id++) {
+        if (!cluster.gateways.get(id).isLoggedOn()) {
+          logonTimesNs[id] = run.simulation.getTimeNs() + MILLISECOND_NS;
+        }
+      }
+    }
+
+    Map<Boolean, List<OrderLedger.Entry>> entriesByLogon =
+        cluster.ledger.listEntries(resetTimeNs, Long.MAX_VALUE).stream()
+            .collect(partitioningBy(it -> it.submitTimeNs() > logonTimesNs[it.gatewayId()]));
+    assertResults(entriesByLogon.get(true), ALL_ACKNOWLEDGED);
+    assertResults(entriesByLogon.get(false), Set.of(OrderLedger.ACKNOWLEDGED, "WINDOW_CLOSED"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1000})
+  void excessLoadAfterLoadNearCapacityIsRefusedQuickly(long gapMs) {
+    limitReplicaCpu();
+    run.setLoad(0, HEAVY_SENDER_COUNT, 280_000);
+    run.runForMs(2000);
+    run.setLoad(0, LoadedRun.TRADER_COUNT, ORDERS_PER_SECOND);
+    run.runForMs(gapMs);
+    List<OrderLedger.Entry> entries = offerExcessLoad();
+
+    assertOnlyHeavySendersRefused(entries);
+    long latencyNs = OrderLedger.findMaxLatencyNs(entries);
+    assertTrue(latencyNs <= 500 * MILLISECOND_NS, run::describeTimeline);
   }
 
   @Test

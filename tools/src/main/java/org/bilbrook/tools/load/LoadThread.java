@@ -97,7 +97,12 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     @Override
     public void onStart() {
       IntStream.range(0, clientArray.length)
-          .forEach(index -> clientArray[index].start(() -> dueTimesNs[index] = 0));
+          .forEach(index -> clientArray[index].start(() -> wakeClient(index)));
+    }
+
+    /** A woken client follows the overdue ones, which events for others would otherwise starve. */
+    private void wakeClient(int index) {
+      dueTimesNs[index] = Math.min(dueTimesNs[index], cycleStartNs);
     }
 
     @Override

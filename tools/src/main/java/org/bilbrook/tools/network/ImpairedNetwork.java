@@ -120,6 +120,16 @@ public class ImpairedNetwork implements Network {
   }
 
   @Override
+  public final void limitPollDuration(long maxDurationNs) {
+    realNetwork.limitPollDuration(maxDurationNs);
+  }
+
+  @Override
+  public final boolean hasDeferredInput() {
+    return realNetwork.hasDeferredInput();
+  }
+
+  @Override
   public final void flush() {
     realNetwork.flush();
   }
