@@ -69,6 +69,24 @@ class MembershipTest {
     cluster.verifyCompleteHistory();
   }
 
+  /** The heartbeat interval is 20 ms, and the election timeout 200 ms. */
+  @ParameterizedTest
+  @CsvSource({"30, 5", "250, 3"})
+  void growsToFiveOnlyIfLearnersLagByLessThanElectionTimeout(long delayMs, int expectedCount) {
+    startCluster(3);
+    String distantName = cluster.addLearner().getName();
+    for (String name : cluster.listNames()) {
+      cluster.simulation.setDelay(distantName, name, SimulatedLogCluster.toNanos(delayMs), 0);
+    }
+    cluster.runForMs(1000);
+    cluster.addLearner();
+
+    cluster.runForMs(2000);
+
+    assertEquals(expectedCount, getConfiguration().newVoters().names().size());
+    assertTrue(cluster.getMaxCommitGapMs() < 100, "gap of " + cluster.getMaxCommitGapMs() + " ms");
+  }
+
   @Test
   void replacesEveryReplicaAndRestartsWithoutTheFirstOnes() {
     startCluster(3);

@@ -185,7 +185,7 @@ final class Leader {
 
   /** Resigns if others can do better, and otherwise appends what is due. */
   void superviseTerm(StallMonitor stalls) {
-    replicators.forEach(replicator -> replicator.checkProgress(previousCommitPosition));
+    replicators.forEach(Replicator::checkProgress);
     previousCommitPosition = tail.getCommitPosition();
     long durablePosition = tail.getDurablePosition();
     long bestMatchPosition =

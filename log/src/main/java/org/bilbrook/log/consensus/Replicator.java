@@ -30,6 +30,11 @@ final class Replicator {
   private long limit;
   private long matchPosition;
   private boolean hasRecentCommit;
+
+  /** The commit position at {@link #targetTimeNs}, which the follower is to reach next; or -1. */
+  private long targetPosition = -1;
+
+  private long targetTimeNs;
   private long lastSendNs;
   private long lastReplyNs;
 
@@ -74,16 +79,26 @@ final class Replicator {
     phase = Phase.IDLE;
     matchPosition = 0;
     hasRecentCommit = false;
+    targetPosition = -1;
     limit = 0;
     admissionPosition = 0;
   }
 
-  /** Records whether the follower has {@code position}, a recent commit position. */
-  void checkProgress(long position) {
-    hasRecentCommit = matchPosition >= position;
+  /** Measures how long the follower takes to reach a commit position. */
+  void checkProgress() {
+    long nowNs = context.clock().getNowNs();
+    boolean isReached = matchPosition >= targetPosition;
+    if (targetPosition >= 0) {
+      boolean isInTime = nowNs - targetTimeNs <= context.clock().getBaseTimeoutNs();
+      hasRecentCommit = isInTime && (isReached || hasRecentCommit);
+    }
+    if (isReached) {
+      targetPosition = tail.getCommitPosition();
+      targetTimeNs = nowNs;
+    }
   }
 
-  /** Returns whether the follower could catch up at once at the last {@link #checkProgress}. */
+  /** Returns whether the follower lags behind the commits by at most the election timeout. */
   boolean isCurrent() {
     return isStreaming() && hasRecentCommit;
   }
