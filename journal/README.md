@@ -49,6 +49,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Suspending a silent replica](suspension.md)
 - [The model of joint consensus](membership-model.md)
 - [Joint consensus in the code](joint-consensus.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Keeping uncommitted and undurable data out](log-durability.md)
 - [Epochs and the cluster's identity in the log](log-epochs.md)
 - [A running hash and an epoch in every batch](history-hash.md)

@@ -43,6 +43,8 @@
     <field name="probeNumber" id="2" type="int64" description="Of the probe that this answers, or 0"/>
     <field name="basePort" id="3" type="uint16"/>
     <field name="threadCount" id="4" type="uint16"/>
+    <field name="oldestFormatLevel" id="8" type="uint16" description="The range at which the process can run"/>
+    <field name="newestFormatLevel" id="9" type="uint16"/>
     <data name="host" id="5" type="text"/>
     <data name="zone" id="6" type="text"/>
     <data name="parents" id="7" type="text" description="Names, separated by spaces"/>
@@ -57,6 +59,11 @@
 
   <sbe:message name="TopologyUpdate" id="12" description="Replica to node">
     <field name="epoch" id="1" type="int64"/>
+    <field name="formatLevel" id="3" type="uint16" description="That of the content, for a node that cannot decode it"/>
     <data name="content" id="2" type="bytes" description="A committed TopologyDocument"/>
+  </sbe:message>
+
+  <sbe:message name="RemovalNotice" id="13" description="Replica to a former member, as the only answer to its NodeAnnouncement">
+    <field name="epoch" id="1" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

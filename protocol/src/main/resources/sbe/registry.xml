@@ -33,6 +33,7 @@
 
   <sbe:message name="TopologyDocument" id="7" description="The document of a TopologyRecord">
     <field name="topologyVersion" id="1" type="int64"/>
+    <field name="formatLevel" id="6" type="uint16" description="Selects the formats that nodes write"/>
     <group name="roles" id="2" description="Replica, ingress and relay, in this order">
       <field name="nextId" id="1" type="int32"/>
     </group>

@@ -44,6 +44,7 @@ public final class BilbrookCommand {
     TradingCommand.Resume.class,
     FirmCommand.class,
     MemberCommand.class,
+    UpgradeCommand.class,
     LogCommand.class,
     CertificateCommand.class,
     OrdersCommand.class,

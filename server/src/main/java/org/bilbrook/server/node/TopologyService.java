@@ -7,6 +7,7 @@ import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.admin.MemberCommands;
 import org.bilbrook.server.node.admin.TopologyPublisher;
 import org.bilbrook.server.node.admin.TopologySubscriber;
+import org.bilbrook.server.node.admin.UpgradeCommands;
 import org.bilbrook.server.node.topology.Announcement;
 import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.transport.Network;
@@ -44,6 +45,7 @@ public record TopologyService(
       context.addStatus(TopologyPublisher.CONFLICTS_SECTION, publisher::getConflicts);
       context.addStatus(STATUS_SECTION, topology);
       MemberCommands.addCommands(context::addAdminCommand, topology);
+      UpgradeCommands.addCommands(context::addAdminCommand, topology, publisher::getFormatLevels);
     }
     context
         .getMetrics()

@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 import org.bilbrook.server.node.release.FetchResult;
 import org.bilbrook.server.node.release.FetchServer;
@@ -80,7 +81,7 @@ final class SpoolKeeper implements Agent, FetchServer.BatchSource {
     Ciphertext ciphertext = entry.requireCiphertext();
     header
         .buffer()
-        .putBytes(header.offset(), entry.requireKey().buffer(), 0, TreeKeyEncoder.BLOCK_LENGTH);
+        .putBytes(header.offset(), entry.requireKey().buffer(), 0, TreeKeyDecoder.BLOCK_LENGTH);
     connection.send(
         header.buffer(),
         0,

@@ -33,12 +33,12 @@ final class StripeAssembler {
 
   private static final class Assembly {
     final ExpandableArrayBuffer stripes = new ExpandableArrayBuffer();
-    final UnsafeBuffer headerBuffer = new UnsafeBuffer(new byte[StripeEncoder.BLOCK_LENGTH]);
+    final UnsafeBuffer headerBuffer = new UnsafeBuffer(new byte[StripeDecoder.BLOCK_LENGTH]);
 
     /** Valid once the stripes suffice. */
     final StripeDecoder header =
         new StripeDecoder()
-            .wrap(headerBuffer, 0, StripeEncoder.BLOCK_LENGTH, StripeDecoder.SCHEMA_VERSION);
+            .wrap(headerBuffer, 0, StripeDecoder.BLOCK_LENGTH, StripeDecoder.SCHEMA_VERSION);
 
     int totalLength;
     int stripeMask;
@@ -93,7 +93,7 @@ final class StripeAssembler {
     assembly.stripeMask |= 1 << stripe.stripeIndex();
     if (Integer.bitCount(assembly.stripeMask) == dataStripeCount) {
       assembly.headerBuffer.putBytes(
-          0, stripe.buffer(), stripe.offset(), StripeEncoder.BLOCK_LENGTH);
+          0, stripe.buffer(), stripe.offset(), StripeDecoder.BLOCK_LENGTH);
       sufficientCount++;
     }
     completeDueAssemblies(nowNs);
@@ -164,7 +164,7 @@ final class StripeAssembler {
     if (children != null) {
       header
           .buffer()
-          .putBytes(header.offset(), stripe.buffer(), stripe.offset(), StripeEncoder.BLOCK_LENGTH);
+          .putBytes(header.offset(), stripe.buffer(), stripe.offset(), StripeDecoder.BLOCK_LENGTH);
       header.stripeIndex((short) index);
       children.sendStripe(
           index, stripe.batchNumber(), header.buffer(), body, bodyOffset, bodyLength);

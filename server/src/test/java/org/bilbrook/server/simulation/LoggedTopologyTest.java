@@ -61,6 +61,22 @@ class LoggedTopologyTest {
   }
 
   @Test
+  void replicaThatWasCutOffDuringItsRemovalExits() throws IOException {
+    addReplica("replica-4");
+    ServiceHost removed = findService("replica-4");
+    removed.expectedFailures = new HashSet<>();
+    run.simulation.isolateHost(removed.name);
+    completeRequest(new MemberRequest.Remove(removed.name, ""));
+    run.runForMs(5000);
+    assertEquals(Set.of(), removed.expectedFailures);
+
+    run.simulation.healPartitions();
+    run.runForMs(5000);
+
+    assertEquals(Set.of("replica-4 has been removed from the cluster"), removed.expectedFailures);
+  }
+
+  @Test
   void keepsChangeAcrossRestartOfAllNodes() {
     String rootName = getTopology(run.findLeader()).findMember("relay-1").parents().getFirst();
     String parentName = getTopology(run.findLeader()).findMember("relay-1").parents().getLast();

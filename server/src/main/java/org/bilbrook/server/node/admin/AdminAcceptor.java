@@ -36,13 +36,12 @@ public final class AdminAcceptor implements Acceptor {
       RegistryPublisher registryPublisher, TopologyPublisher topologyPublisher) {
     var codec = new AdminCodec();
     return (connection, buffer, offset, length, receiveTimeNs) -> {
-      if (!topologyPublisher.admitConnection(connection)) {
+      boolean isAnnouncement =
+          codec.readHeader(buffer, offset, length) == NodeAnnouncementDecoder.TEMPLATE_ID;
+      if (!topologyPublisher.admitConnection(connection, isAnnouncement)) {
         return;
       }
-      ConnectionHandler handler =
-          codec.readHeader(buffer, offset, length) == NodeAnnouncementDecoder.TEMPLATE_ID
-              ? topologyPublisher
-              : registryPublisher;
+      ConnectionHandler handler = isAnnouncement ? topologyPublisher : registryPublisher;
       connection.setHandler(handler);
       handler.onMessage(connection, buffer, offset, length, receiveTimeNs);
     };
@@ -54,7 +53,9 @@ public final class AdminAcceptor implements Acceptor {
     if (CertificateStore.ADMIN_NAME.equals(peerName)) {
       return dispatcher;
     }
-    if (nodeHandler != null && peerName != null && topology.get().findMember(peerName) != null) {
+    if (nodeHandler != null
+        && peerName != null
+        && (topology.get().findMember(peerName) != null || topology.get().isRemoved(peerName))) {
       return nodeHandler;
     }
     LOG.warn(

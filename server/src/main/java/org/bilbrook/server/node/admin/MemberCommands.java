@@ -83,14 +83,18 @@ public final class MemberCommands {
   }
 
   private Result commitChange(UnaryOperator<Topology> update) throws Exception {
-    String refusal = "";
+    return new Result(awaitChange(live, update), TopologyCodec.encodeTopology(live.get()));
+  }
+
+  /** Commits {@code update} on the leader, and returns its refusal; empty for none. */
+  static String awaitChange(LiveTopology live, UnaryOperator<Topology> update) throws Exception {
     try {
       if (!live.submitChange(update).get(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
         throw new IOException("this replica does not lead");
       }
     } catch (ExecutionException e) {
-      refusal = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
+      return String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
     }
-    return new Result(refusal, TopologyCodec.encodeTopology(live.get()));
+    return "";
   }
 }

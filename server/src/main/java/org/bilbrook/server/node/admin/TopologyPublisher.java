@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.admin;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,10 @@ import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.log.Configuration;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.FormatLevels;
 import org.bilbrook.protocol.sbe.admin.IdentityProbeEncoder;
 import org.bilbrook.protocol.sbe.admin.NodeAnnouncementDecoder;
+import org.bilbrook.protocol.sbe.admin.RemovalNoticeEncoder;
 import org.bilbrook.protocol.sbe.admin.TopologyUpdateEncoder;
 import org.bilbrook.server.node.topology.Announcement;
 import org.bilbrook.server.node.topology.IdentityTable;
@@ -66,6 +69,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
   private boolean isReconciliationDue;
   private long probeTimeNs;
   private volatile List<Conflict> conflicts = List.of();
+  private volatile Map<String, FormatLevels> formatLevels = Map.of();
 
   public TopologyPublisher(
       LiveTopology topology,
@@ -79,6 +83,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     this.ownName = ownName;
     this.ownAnnouncement = ownAnnouncement;
     probeTimeNs = clock.nanoTime();
+    publishFormatLevels();
   }
 
   /** Returns the duplicate processes that this replica has recently refused. Thread-safe. */
@@ -86,9 +91,20 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     return conflicts;
   }
 
+  /** Returns the levels of this replica and of each connected node, by name. Thread-safe. */
+  public Map<String, FormatLevels> getFormatLevels() {
+    return formatLevels;
+  }
+
   /** Returns whether the peer is a member. Its connection is closed once it is none. */
-  boolean admitConnection(Connection connection) {
-    return nodeConnections.admitConnection(connection, topology.get());
+  boolean admitConnection(Connection connection, boolean isAnnouncement) {
+    // A node that missed its removal learns only that, since its key may have been lost.
+    LiveTopology.State state = topology.getState();
+    if (isAnnouncement && state.topology().isRemoved(connection.getPeerName())) {
+      codec.sendMessage(
+          connection, codec.startMessage(new RemovalNoticeEncoder()).epoch(state.epoch()));
+    }
+    return nodeConnections.admitConnection(connection, state.topology());
   }
 
   @Override
@@ -121,7 +137,8 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     codec.readHeader(buffer, offset, length);
     NodeAnnouncementDecoder message = codec.readBody(new NodeAnnouncementDecoder());
     Announcement announcement = decodeAnnouncement(message);
-    isReconciliationDue |= !subscribers.containsKey(connection);
+    boolean isNew = !subscribers.containsKey(connection);
+    isReconciliationDue |= isNew;
     Subscriber subscriber = subscribers.computeIfAbsent(connection, _ -> new Subscriber());
     subscriber.unansweredProbeCount = 0;
     identities
@@ -132,6 +149,9 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
             announcement,
             message.probeNumber())
         .forEach(this::sendProbe);
+    if (isNew) {
+      publishFormatLevels();
+    }
   }
 
   @Override
@@ -139,6 +159,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     subscribers.remove(connection);
     identities.removeConnection(connection).forEach(this::sendProbe);
     isReconciliationDue = true;
+    publishFormatLevels();
   }
 
   @Override
@@ -146,9 +167,20 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     return "topology-publisher";
   }
 
-  private void reconcileTopology() {
+  private Map<String, Announcement> collectAnnouncements() {
     Map<String, Announcement> announcements = identities.copyAnnouncements();
     announcements.put(ownName, ownAnnouncement);
+    return announcements;
+  }
+
+  private void publishFormatLevels() {
+    Map<String, FormatLevels> levelsByName = new HashMap<>();
+    collectAnnouncements().forEach((name, it) -> levelsByName.put(name, it.formatLevels()));
+    formatLevels = levelsByName;
+  }
+
+  private void reconcileTopology() {
+    Map<String, Announcement> announcements = collectAnnouncements();
     Topology current = topology.get();
     Configuration configuration = topology.getConfiguration();
     reconciledConfiguration = configuration;
@@ -214,6 +246,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     if (state.topology().version() > 0 && !state.equals(subscriber.sentState)) {
       byte[] content = TopologyCodec.encodeTopology(state.topology());
       var update = codec.startMessage(new TopologyUpdateEncoder()).epoch(state.epoch());
+      update.formatLevel(state.topology().formatLevel());
       if (codec.sendMessage(connection, update.putContent(content, 0, content.length))) {
         subscriber.sentState = state;
       }
@@ -226,7 +259,8 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     List<String> parents = TopologyCodec.splitNames(AdminCodec.readText(message::wrapParents));
     try {
       var location = new Location(host, message.basePort(), zone, message.threadCount());
-      return new Announcement(message.processId(), location, parents);
+      var levels = new FormatLevels(message.oldestFormatLevel(), message.newestFormatLevel());
+      return new Announcement(message.processId(), location, parents, levels);
     } catch (IllegalArgumentException e) {
       throw new FormatException(String.valueOf(e.getMessage()));
     }

@@ -7,6 +7,7 @@ import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.sbe.admin.IdentityProbeDecoder;
 import org.bilbrook.protocol.sbe.admin.NodeAnnouncementEncoder;
+import org.bilbrook.protocol.sbe.admin.RemovalNoticeDecoder;
 import org.bilbrook.protocol.sbe.admin.TopologyUpdateDecoder;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.topology.Announcement;
@@ -69,6 +70,11 @@ public final class TopologySubscriber implements Agent {
 
   @Override
   public int doWork() {
+    // A replica also learns the level from its own log.
+    int level = topology.get().formatLevel();
+    if (topology.get().version() > 0 && !announcement.formatLevels().hasLevel(level)) {
+      reportUnsupportedLevel(level);
+    }
     int workCount = 0;
     boolean isAnyReachable = false;
     replicas.updateLinks();
@@ -118,6 +124,16 @@ public final class TopologySubscriber implements Agent {
     }
   }
 
+  private void reportRemoval() {
+    refusalHandler.accept(ownName + " has been removed from the cluster");
+  }
+
+  private void reportUnsupportedLevel(int level) {
+    refusalHandler.accept(
+        "the cluster has format level %d, but this release supports %s"
+            .formatted(level, announcement.formatLevels().formatRange()));
+  }
+
   private final class Replica implements ConnectionHandler {
     final ReconnectingLink link;
     Verdict verdict = Verdict.PENDING;
@@ -149,8 +165,21 @@ public final class TopologySubscriber implements Agent {
     @Override
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-      if (codec.readHeader(buffer, offset, length) == TopologyUpdateDecoder.TEMPLATE_ID) {
+      int templateId = codec.readHeader(buffer, offset, length);
+      if (templateId == RemovalNoticeDecoder.TEMPLATE_ID) {
+        if (registry.get().permitsEpoch(codec.readBody(new RemovalNoticeDecoder()).epoch())) {
+          reportRemoval();
+        }
+        return;
+      }
+      if (templateId == TopologyUpdateDecoder.TEMPLATE_ID) {
         TopologyUpdateDecoder update = codec.readBody(new TopologyUpdateDecoder());
+        if (!announcement.formatLevels().hasLevel(update.formatLevel())) {
+          if (registry.get().permitsEpoch(update.epoch())) {
+            reportUnsupportedLevel(update.formatLevel());
+          }
+          return;
+        }
         epoch = update.epoch();
         offeredTopology = TopologyCodec.decodeTopology(AdminCodec.readBytes(update::wrapContent));
         offerTopology();
@@ -180,7 +209,7 @@ public final class TopologySubscriber implements Agent {
         topology.adoptTopology(epoch, offeredTopology);
         if (offeredTopology.removedNames().contains(ownName)
             && topology.get().findMember(ownName) == null) {
-          refusalHandler.accept(ownName + " has been removed from the cluster");
+          reportRemoval();
         }
       }
     }
@@ -194,6 +223,8 @@ public final class TopologySubscriber implements Agent {
               .probeNumber(probeNumber)
               .basePort(announcement.location().basePort())
               .threadCount(announcement.location().threadCount())
+              .oldestFormatLevel(announcement.formatLevels().oldest())
+              .newestFormatLevel(announcement.formatLevels().newest())
               .host(announcement.location().host())
               .zone(announcement.location().zone())
               .parents(String.join(" ", announcement.parents())));

@@ -23,8 +23,8 @@ final class PeerLink implements ConnectionHandler {
   static final long MAX_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(20);
   private static final long STALE_NS = MILLISECONDS.toNanos(500);
   private static final int MIN_PROBE_LENGTH =
-      MessageSchema.HEADER_LENGTH + TimeProbeEncoder.BLOCK_LENGTH + HealthReportEncoder.HEADER_SIZE;
-  private static final int MAX_MESSAGE_LENGTH = 256;
+      MessageSchema.HEADER_LENGTH + TimeProbeDecoder.BLOCK_LENGTH + HealthReportEncoder.HEADER_SIZE;
+  private static final int MAX_MESSAGE_LENGTH = 1024;
   private static final int MAX_QUEUED_BYTES = 16 * 1024;
   private static final ReferenceEstimate NO_REFERENCE = new ReferenceEstimate(0, 0, -1);
 

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.bilbrook.core.health.PlacementAction;
 import org.bilbrook.core.health.PlacementHistory;
 import org.bilbrook.log.Configuration;
+import org.bilbrook.protocol.FormatLevels;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -26,15 +27,18 @@ import org.jspecify.annotations.Nullable;
  * @param members in the order in which they joined
  * @param nextIds for each role, the id of the next node that joins
  * @param removedNames of former members, whose certificates may still exist
+ * @param formatLevel selects the formats that nodes write; see {@link FormatLevels}
  */
 public record Topology(
     long version,
     List<Member> members,
     Map<NodeRole, Integer> nextIds,
     PlacementHistory history,
-    List<String> removedNames) {
+    List<String> removedNames,
+    int formatLevel) {
   public static final Topology EMPTY =
-      new Topology(0, List.of(), Map.of(), PlacementHistory.EMPTY, List.of());
+      new Topology(
+          0, List.of(), Map.of(), PlacementHistory.EMPTY, List.of(), FormatLevels.INITIAL_LEVEL);
 
   /** Checks that the names are unique, and that the relays' parents form no cycle. */
   public Topology {
@@ -96,6 +100,10 @@ public record Topology(
     return member != null && member.role() == role;
   }
 
+  public boolean isRemoved(@Nullable String name) {
+    return name != null && removedNames.contains(name) && findMember(name) == null;
+  }
+
   /** Appends {@code nodes}, each with the next id of its role. */
   public Topology addMembers(List<NodeConfig> nodes) {
     List<Member> newMembers = new ArrayList<>(members);
@@ -104,7 +112,7 @@ public record Topology(
     for (NodeConfig node : nodes) {
       newMembers.add(Member.fromConfig(newIds.merge(node.role(), 1, Integer::sum) - 1, node));
     }
-    return new Topology(version, newMembers, newIds, history, removedNames);
+    return new Topology(version, newMembers, newIds, history, removedNames, formatLevel);
   }
 
   /** Removes the nodes with {@code names}. No later node gets their ids. */
@@ -114,7 +122,8 @@ public record Topology(
         members.stream().filter(it -> !names.contains(it.name())).toList(),
         nextIds,
         history,
-        Stream.concat(removedNames.stream(), names.stream().sorted()).distinct().toList());
+        Stream.concat(removedNames.stream(), names.stream().sorted()).distinct().toList(),
+        formatLevel);
   }
 
   /** Applies {@code update} to the node {@code name}, if it is a member. */
@@ -132,7 +141,8 @@ public record Topology(
     Topology updated =
         updateMember(
             action.name(), it -> it.withDrained(action.kind() == PlacementAction.Kind.DRAIN));
-    return new Topology(version, updated.members, nextIds, history.addAction(action), removedNames);
+    return new Topology(
+        version, updated.members, nextIds, history.addAction(action), removedNames, formatLevel);
   }
 
   public Set<String> findDrainedNames() {
@@ -145,11 +155,15 @@ public record Topology(
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, members, nextIds, history, removedNames);
+    return new Topology(newVersion, members, nextIds, history, removedNames, formatLevel);
+  }
+
+  public Topology withFormatLevel(int level) {
+    return new Topology(version, members, nextIds, history, removedNames, level);
   }
 
   Topology withMembers(List<Member> newMembers) {
-    return new Topology(version, newMembers, nextIds, history, removedNames);
+    return new Topology(version, newMembers, nextIds, history, removedNames, formatLevel);
   }
 
   /** Returns {@code file} with these members as its nodes. */

@@ -40,7 +40,7 @@ public final class TopologyCodec {
     var buffer = new ExpandableArrayBuffer();
     var encoder =
         new TopologyDocumentEncoder().wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder());
-    encoder.topologyVersion(topology.version());
+    encoder.topologyVersion(topology.version()).formatLevel(topology.formatLevel());
     var roles = encoder.rolesCount(ROLES.size());
     ROLES.forEach(role -> roles.next().nextId(topology.nextIds().getOrDefault(role, 0)));
     var entries = encoder.membersCount(topology.members().size());
@@ -113,7 +113,12 @@ public final class TopologyCodec {
       List<String> removedNames = new ArrayList<>();
       decoder.removed().forEach(entry -> removedNames.add(entry.name()));
       return new Topology(
-          decoder.topologyVersion(), members, nextIds, new PlacementHistory(actions), removedNames);
+          decoder.topologyVersion(),
+          members,
+          nextIds,
+          new PlacementHistory(actions),
+          removedNames,
+          decoder.formatLevel());
     } catch (IndexOutOfBoundsException | NegativeArraySizeException | IllegalArgumentException e) {
       throw new FormatException("the topology is malformed: " + e.getMessage());
     }

@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 import org.bilbrook.core.health.NodeGroup;
 import org.bilbrook.core.health.PlacementAction;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.FormatLevels;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
@@ -125,7 +126,8 @@ class TopologyTest {
 
   @Test
   void takesLocationButNotParentsFromAnnouncement() {
-    var announcements = Map.of("edge", new Announcement(1, NEW_LOCATION, List.of()));
+    var announcements =
+        Map.of("edge", new Announcement(1, NEW_LOCATION, List.of(), FormatLevels.SUPPORTED));
 
     Topology moved = TopologyReconciler.reconcileTopology(TOPOLOGY, FILE, announcements);
 
