@@ -47,6 +47,7 @@
     <field name="newestFormatLevel" id="9" type="uint16"/>
     <data name="host" id="5" type="text"/>
     <data name="zone" id="6" type="text"/>
+    <data name="publicHost" id="10" type="text"/>
     <data name="parents" id="7" type="text" description="Names, separated by spaces"/>
   </sbe:message>
 

@@ -48,6 +48,7 @@
       <data name="name" id="6" type="text"/>
       <data name="host" id="7" type="text"/>
       <data name="zone" id="8" type="text"/>
+      <data name="publicHost" id="13" type="text" description="The address that firms are given"/>
       <data name="parents" id="9" type="text" description="Names, separated by spaces"/>
       <data name="configuredParents" id="10" type="text" description="The parents in the cluster file"/>
     </group>

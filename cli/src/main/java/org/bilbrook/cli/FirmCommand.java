@@ -165,12 +165,19 @@ final class FirmCommand {
               names = "--gateways",
               paramLabel = "N",
               description = "Raise its number of gateway ids to N.")
-          @Nullable Integer gatewayCount)
+          @Nullable Integer gatewayCount,
+      @Option(
+              names = "--roles",
+              split = ",",
+              paramLabel = "ROLE",
+              description = "Replace its roles.")
+          @Nullable Set<FirmRole> roles)
       throws IOException {
-    if (isAll == (names != null) || (isAll && isReinstating)) {
-      throw new IllegalArgumentException("give either firm names, or --all without --reinstate");
+    if (isAll == (names != null) || (isAll && (isReinstating || roles != null))) {
+      throw new IllegalArgumentException(
+          "give either firm names, or --all without --reinstate and --roles");
     }
-    var rotation = new TokenRotation(overlap, isReinstating, gatewayCount);
+    var rotation = new TokenRotation(overlap, isReinstating, gatewayCount, roles);
     output.checkWritable();
     applyChange(
         cluster,

@@ -16,8 +16,14 @@ import picocli.CommandLine.Option;
 
 /** The options that describe a new node. */
 final class MemberOptions {
-  @Option(names = "--host", description = "The address at which nodes and firms reach the node.")
+  @Option(names = "--host", description = "The address at which other nodes reach the node.")
   private @Nullable String host;
+
+  @Option(
+      names = "--public-host",
+      paramLabel = "HOST",
+      description = "The address at which firms reach it (default: --host).")
+  private @Nullable String publicHost;
 
   @Option(
       names = "--base-port",
@@ -85,16 +91,19 @@ final class MemberOptions {
             : (predecessor != null ? predecessor : selectPeer(topology, role, newZone))
                 .toConfig(file);
     int defaultPort = present != null ? present.ports().basePort() : findFreePort(hostNodes);
+    String defaultPublicHost =
+        present != null && present.host().equals(newHost) ? present.publicHost() : newHost;
     return new NodeConfig(
-        name,
-        role,
-        newHost,
-        newHost,
-        new NodePorts(Objects.requireNonNullElse(basePort, defaultPort)),
-        newZone,
-        Objects.requireNonNullElse(threadCount, template.threadCount()),
-        Objects.requireNonNullElse(parents, template.parents()),
-        Path.of("data", name));
+            name,
+            role,
+            newHost,
+            newHost,
+            new NodePorts(Objects.requireNonNullElse(basePort, defaultPort)),
+            newZone,
+            Objects.requireNonNullElse(threadCount, template.threadCount()),
+            Objects.requireNonNullElse(parents, template.parents()),
+            Path.of("data", name))
+        .withPublicHost(Objects.requireNonNullElse(publicHost, defaultPublicHost));
   }
 
   private static Member selectPeer(Topology topology, NodeRole role, String zone) {

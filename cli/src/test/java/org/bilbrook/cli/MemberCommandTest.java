@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.admin.FirmSpec;
@@ -140,6 +141,40 @@ class MemberCommandTest {
       sender.awaitAcknowledgements(100);
       sender.finishSending();
       List<String> expected = OrderSender.mergeAcknowledgements(1, sender);
+      assertEquals(expected, feed.awaitPayloads(expected.size()));
+    }
+  }
+
+  @Test
+  void firmWithNewRoleTradesAtPublicAddresses() throws Exception {
+    startCluster(LocalTopology.createDefault());
+    cluster.addFirms(List.of(FirmSpec.createParticipant("acme")));
+    for (String role : List.of("ingress", "relay")) {
+      runCommand(
+          "member",
+          "add",
+          role + "-2",
+          "--role",
+          role,
+          "--host=127.0.0.1",
+          "--public-host=localhost",
+          allocatePorts());
+      startNode(role + "-2");
+      runCommand("member", "replace", role + "-1", role + "-2");
+    }
+    assertTrue(Files.readString(file).contains("public_host = \"localhost\""));
+
+    runCommand(
+        "firm", "rotate", "acme", "--roles=gateway,participant", "--output-directory=" + directory);
+
+    Credentials credentials = Credentials.load(directory.resolve("acme.credentials"));
+    assertEquals(
+        List.of("localhost", "localhost"),
+        Stream.concat(credentials.ingresses().stream(), credentials.relays().stream())
+            .map(Endpoint::host)
+            .toList());
+    List<String> expected = OrderSender.sendOrders(credentials, 0, 1, 100);
+    try (var feed = new FeedRecorder(credentials)) {
       assertEquals(expected, feed.awaitPayloads(expected.size()));
     }
   }

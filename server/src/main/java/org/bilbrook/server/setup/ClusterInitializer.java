@@ -142,6 +142,9 @@ public final class ClusterInitializer {
     text.append(formatString("name", node.name()));
     text.append(formatString("role", node.role().toString()));
     text.append(formatString("host", node.host()));
+    if (!node.publicHost().equals(node.host())) {
+      text.append(formatString("public_host", node.publicHost()));
+    }
     if (!node.bindHost().equals(node.host())) {
       text.append(formatString("bind", node.bindHost()));
     }

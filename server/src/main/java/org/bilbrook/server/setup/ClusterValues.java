@@ -41,14 +41,15 @@ public final class ClusterValues {
     for (NodeConfig node : cluster.getNodes()) {
       values.put(
           "node " + node.name(),
-          "%s at %s:%d (zone %s, threads %d, parents %s)"
+          "%s at %s:%d (zone %s, threads %d, parents %s%s)"
               .formatted(
                   node.role(),
                   node.host(),
                   node.ports().basePort(),
                   node.zone(),
                   node.threadCount(),
-                  node.parents()));
+                  node.parents(),
+                  node.publicHost().equals(node.host()) ? "" : ", public " + node.publicHost()));
     }
     return values;
   }

@@ -42,6 +42,16 @@ class EndpointPublisherTest {
         messages);
   }
 
+  @Test
+  void sendsPublicHost() {
+    updateMember("a", it -> it.withLocation(new Location("a", 8000, "west", 1, "public")));
+
+    publisher.addConnection(connectGateway(), 0);
+    updateMember("relay", it -> it);
+
+    assertEquals(List.of("a west public 8003\nb default b 7003"), messages);
+  }
+
   private Connection connectGateway() {
     var address = InetSocketAddress.createUnresolved("gateway", 1);
     SimulatedNetwork gateway = simulation.createNetwork("gateway");

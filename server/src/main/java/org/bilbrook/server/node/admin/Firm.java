@@ -97,6 +97,10 @@ public record Firm(
     return new Firm(id, name, roles, gatewayIds, zone, limits, newAccess);
   }
 
+  Firm withRoles(Set<FirmRole> newRoles) {
+    return new Firm(id, name, newRoles, gatewayIds, zone, limits, access);
+  }
+
   Firm withGatewayIds(List<Integer> newGatewayIds) {
     return new Firm(id, name, roles, newGatewayIds, zone, limits, access);
   }

@@ -26,20 +26,7 @@ public record FirmSpec(
               + "\"");
     }
     checkZone(zone);
-    if (roles.contains(FirmRole.PARTICIPANT) && roles.contains(FirmRole.RESULTS)) {
-      throw new IllegalArgumentException(
-          "the roles participant (the full feed) and results (results only) exclude each other");
-    }
-    boolean isGateway = roles.contains(FirmRole.GATEWAY);
-    boolean isPublisher = roles.contains(FirmRole.PUBLISHER);
-    if (roles.isEmpty() || (isGateway && isPublisher)) {
-      throw new IllegalArgumentException(
-          "a firm needs a role, and cannot be both gateway and publisher, but got " + roles);
-    }
-    if (roles.contains(FirmRole.REFERENCE) && !isGateway) {
-      throw new IllegalArgumentException(
-          "the role reference requires the role gateway, but got " + roles);
-    }
+    checkRoles(roles);
     int minCount = getDefaultGatewayCount(roles);
     int maxCount = minCount * Limits.MAX_GATEWAY_COUNT;
     if (gatewayCount < minCount || gatewayCount > maxCount) {
@@ -74,6 +61,23 @@ public record FirmSpec(
     if (roles.contains(FirmRole.PUBLISHER) && limits.maxOrdersPerSecond() != Firm.NO_RATE_LIMIT) {
       throw new IllegalArgumentException(
           name + " is a publisher, and a rate limit applies only to orders");
+    }
+  }
+
+  static void checkRoles(Set<FirmRole> roles) {
+    if (roles.contains(FirmRole.PARTICIPANT) && roles.contains(FirmRole.RESULTS)) {
+      throw new IllegalArgumentException(
+          "the roles participant (the full feed) and results (results only) exclude each other");
+    }
+    boolean isGateway = roles.contains(FirmRole.GATEWAY);
+    boolean isPublisher = roles.contains(FirmRole.PUBLISHER);
+    if (roles.isEmpty() || (isGateway && isPublisher)) {
+      throw new IllegalArgumentException(
+          "a firm needs a role, and cannot be both gateway and publisher, but got " + roles);
+    }
+    if (roles.contains(FirmRole.REFERENCE) && !isGateway) {
+      throw new IllegalArgumentException(
+          "the role reference requires the role gateway, but got " + roles);
     }
   }
 

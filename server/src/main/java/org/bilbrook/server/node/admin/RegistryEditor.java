@@ -62,6 +62,8 @@ final class RegistryEditor {
       if (!firm.access().tokenHash().equals(tokenHashes.get(index))) {
         firm = firm.withAccess(rotateToken(firm, tokenHashes.get(index), rotation, unixTimeMs));
       }
+      Set<FirmRole> roles = rotation.roles();
+      firm = roles == null ? firm : changeRoles(firms, firm, roles);
       Integer gatewayCount = rotation.gatewayCount();
       firms.set(firm.id(), gatewayCount == null ? firm : extendGateways(firms, firm, gatewayCount));
     }
@@ -87,6 +89,22 @@ final class RegistryEditor {
               .formatted(firm.name(), Instant.ofEpochMilli(access.overlapEndMs())));
     }
     return access.withOverlappingToken(tokenHash, unixTimeMs + rotation.overlap().toMillis());
+  }
+
+  /** A gateway id stays with its firm, and never changes between orders and results. */
+  private static Firm changeRoles(List<Firm> firms, Firm firm, Set<FirmRole> roles) {
+    FirmSpec.checkRoles(roles);
+    if (roles.contains(FirmRole.PUBLISHER) != firm.hasRole(FirmRole.PUBLISHER)) {
+      throw new IllegalArgumentException(
+          "the publisher role of " + firm.name() + " cannot change; add another firm");
+    }
+    Firm changed = firm.withRoles(roles);
+    if (!changed.restrictToFeed().roles().equals(firm.restrictToFeed().roles())) {
+      changed = changed.withAccess(changed.access().withReadOnlyToken(""));
+    }
+    return roles.contains(FirmRole.GATEWAY) && firm.gatewayIds().isEmpty()
+        ? changed.withGatewayIds(allocateGatewayIds(getNextGatewayId(firms), 1))
+        : changed;
   }
 
   static Firm setReadOnlyToken(Firm firm, String tokenHash) {

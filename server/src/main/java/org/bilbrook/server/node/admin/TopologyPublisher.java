@@ -256,9 +256,11 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
   private static Announcement decodeAnnouncement(NodeAnnouncementDecoder message) {
     String host = AdminCodec.readText(message::wrapHost);
     String zone = AdminCodec.readText(message::wrapZone);
+    String publicHost = AdminCodec.readText(message::wrapPublicHost);
     List<String> parents = TopologyCodec.splitNames(AdminCodec.readText(message::wrapParents));
     try {
-      var location = new Location(host, message.basePort(), zone, message.threadCount());
+      var location =
+          new Location(host, message.basePort(), zone, message.threadCount(), publicHost);
       var levels = new FormatLevels(message.oldestFormatLevel(), message.newestFormatLevel());
       return new Announcement(message.processId(), location, parents, levels);
     } catch (IllegalArgumentException e) {

@@ -227,6 +227,7 @@ public final class TopologySubscriber implements Agent {
               .newestFormatLevel(announcement.formatLevels().newest())
               .host(announcement.location().host())
               .zone(announcement.location().zone())
+              .publicHost(announcement.location().publicHost())
               .parents(String.join(" ", announcement.parents())));
     }
   }

@@ -178,7 +178,7 @@ public final class ClusterConfig {
       for (NodeConfig node : candidates) {
         if (workerIndex < node.threadCount()) {
           int port = node.ports().getFirmPort(workerIndex);
-          endpoints.add(new Endpoint(node.name(), node.zone(), node.host(), port));
+          endpoints.add(new Endpoint(node.name(), node.zone(), node.publicHost(), port));
         }
       }
     }

@@ -11,7 +11,7 @@ import org.bilbrook.transport.HostResolver;
  *
  * @param name unique name, which is also the common name of the node's certificate
  * @param role the service that the node runs
- * @param host address at which other nodes and firms reach the node
+ * @param host address at which other nodes reach the node
  * @param bindHost address on which the node listens
  * @param ports the node's ports
  * @param zone availability zone
@@ -19,6 +19,7 @@ import org.bilbrook.transport.HostResolver;
  * @param parents names of a relay's parent relays, preferred first; empty for a root relay
  * @param dataDirectory where a replica keeps its log; other roles may write records there
  * @param cpus one CPU for each polling thread, in the order in which they start; may be too few
+ * @param publicHost address at which firms reach the node
  */
 public record NodeConfig(
     String name,
@@ -30,7 +31,8 @@ public record NodeConfig(
     int threadCount,
     List<String> parents,
     Path dataDirectory,
-    List<Integer> cpus) {
+    List<Integer> cpus,
+    String publicHost) {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
@@ -44,7 +46,7 @@ public record NodeConfig(
     cpus = List.copyOf(cpus);
   }
 
-  /** Creates a node whose threads are not pinned. */
+  /** Creates a node whose threads are not pinned, and which firms reach at {@code host}. */
   public NodeConfig(
       String name,
       NodeRole role,
@@ -55,12 +57,48 @@ public record NodeConfig(
       int threadCount,
       List<String> parents,
       Path dataDirectory) {
-    this(name, role, host, bindHost, ports, zone, threadCount, parents, dataDirectory, List.of());
+    this(
+        name,
+        role,
+        host,
+        bindHost,
+        ports,
+        zone,
+        threadCount,
+        parents,
+        dataDirectory,
+        List.of(),
+        host);
   }
 
   public NodeConfig withCpus(List<Integer> newCpus) {
     return new NodeConfig(
-        name, role, host, bindHost, ports, zone, threadCount, parents, dataDirectory, newCpus);
+        name,
+        role,
+        host,
+        bindHost,
+        ports,
+        zone,
+        threadCount,
+        parents,
+        dataDirectory,
+        newCpus,
+        publicHost);
+  }
+
+  public NodeConfig withPublicHost(String newHost) {
+    return new NodeConfig(
+        name,
+        role,
+        host,
+        bindHost,
+        ports,
+        zone,
+        threadCount,
+        parents,
+        dataDirectory,
+        cpus,
+        newHost);
   }
 
   /** Returns whether {@code name} is safe in a file name, a certificate and a credentials file. */

@@ -65,6 +65,7 @@ final class NodeListParser {
         .forEach(table::hasKey);
     boolean hasThreads = table.hasKey("threads");
     boolean hasParents = table.hasKey("parents");
+    boolean hasPublicHost = table.hasKey("public_host");
     table.rejectUnknownKeys();
 
     String name = getName(table, "name");
@@ -74,6 +75,9 @@ final class NodeListParser {
     NodeRole role = table.getEnum("role", NodeRole.class);
     if (hasThreads && role == NodeRole.REPLICA) {
       throw table.createError("threads", "applies only to an ingress or a relay");
+    }
+    if (hasPublicHost && role == NodeRole.REPLICA) {
+      throw table.createError("public_host", "applies only to an ingress or a relay");
     }
     if (hasParents && role != NodeRole.RELAY) {
       throw table.createError("parents", "applies only to a relay");
@@ -91,7 +95,8 @@ final class NodeListParser {
         threadCount,
         hasParents ? table.getStrings("parents") : List.of(),
         directory.resolve(parseDataDirectory(table, name)).normalize(),
-        parseCpus(table));
+        parseCpus(table),
+        hasPublicHost ? getHost(table, "public_host") : host);
   }
 
   private static Path parseDataDirectory(TomlTable table, String name) {

@@ -78,7 +78,8 @@ public record Member(
         location.threadCount(),
         parents,
         listed == null ? file.getDirectory() : listed.dataDirectory(),
-        listed == null ? List.of() : listed.cpus());
+        listed == null ? List.of() : listed.cpus(),
+        location.publicHost());
   }
 
   /** Returns the identifier in the log of this ingress's worker {@code workerIndex}. */

@@ -57,6 +57,7 @@ public final class TopologyCodec {
           .name(member.name())
           .host(member.location().host())
           .zone(member.location().zone())
+          .publicHost(member.location().publicHost())
           .parents(String.join(" ", member.parents()))
           .configuredParents(String.join(" ", member.configuredParents()));
     }
@@ -135,7 +136,8 @@ public final class TopologyCodec {
         entry.nodeId(),
         entry.name(),
         ROLES.get(entry.role()),
-        new Location(entry.host(), entry.basePort(), entry.zone(), entry.threadCount()),
+        new Location(
+            entry.host(), entry.basePort(), entry.zone(), entry.threadCount(), entry.publicHost()),
         splitNames(entry.parents()),
         splitNames(entry.configuredParents()),
         entry.isDrained() != 0,
