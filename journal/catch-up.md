@@ -32,3 +32,30 @@ The live stripes take 1.25 times the feed, so the limit for a gap is the downlin
 
 The first version of the test put the readers on a host that the edge took for remote. The pacer then slowed them in every case, and the duplicates seemed to cost half of the rate.
 They cost under a tenth; their main harm was the load on the leader.
+
+## The cost of a byte
+
+Real processes on four busy cores of a Xeon with AVX-512 IFMA: 12 participants catch up from the spool with a feed of 19 MB/s. Thread CPU time, in one run:
+
+| Thread | For each byte sent | Largest parts of its profile |
+|---|---|---|
+| Relay worker | About 0.9 ns | Socket writes 25%, copies 14%, Poly1305 10%, SHA-256 10% |
+| Participant | About 0.9 ns | Socket reads 22%, Poly1305 13%, AES 11%, copies 11%, checksums 5% |
+
+Thirteen participants at twice 73 MB/s therefore need about 1.7 cores on each side. No part is large enough to change that. Two copies of the worker occur only
+when a turn has several batches, which the full job's are too long for, so they were left.
+
+**Huge pages for the spool were built and removed.** On the development machine they cut the first touch from 0.58 to 0.15 ns a byte, and the allocator thread's time by half.
+On a new virtual machine they took 0.1 and then 1.5 ns, against 0.5 for small pages, as [an earlier entry](peak-regression.md) had found.
+
+## A restarted edge
+
+Between real hosts, the 13 participants on a killed edge's host fell 11 s behind, since their downlink then carried 13 feeds. They went on falling behind for about 7 s after the edge accepted logons again.
+
+| Cause | Change |
+|---|---|
+| The backoff for redialing a preferred relay reaches 5 s | A local edge is redialed every 250 ms |
+| A client returned only on request, which a drained relay does not send | A client takes a local edge at once, drained or not |
+| The leader drained the edge for its lag during its warm-up, and gave it its children back | Reports say that it is warming up. Until then its lag does not count, it gets no children back, and it asks no remote client to return |
+
+In `EdgeForwardingTest`, the local participant is back within 1 s of the restart.

@@ -26,10 +26,20 @@ An address from which two firms have logged on has no limit, because a flood wou
 | Flood, before | 1.2, 1.1 | 115, 126 |
 | Flood, with the budget | 0.3, 0.4 | 41, 60 |
 
-**The target is not shown.** The rise fell from about 240% to 32 and 49%. Two earlier runs without a flood had 56 and 61 ms, so this host cannot resolve 20%.
+The rise fell from about 240% to 32 and 49%. Two earlier runs without a flood had 56 and 61 ms, so this host cannot resolve 20%.
 
 A first attempt used `wrong_token_per_second = 400`. Its clients' own handshakes saturated the 4 CPUs, and p99 was 1,100 ms before and 692 ms after.
 The benchmark's misbehaving firms now have their own loopback addresses; on the honest firms' address they would have no limit.
+
+**On 32 cores the target is met.** `handshake-flood.toml` sends 2,000 recorded `ClientHello` messages a second beside 50,000 orders a second. It alternated with the same
+scenario without the flood, on a virtual AMD EPYC. The ingresses answered 2,260 of about 43,000 connections in each run, and no order was refused.
+
+| The others' latency, p50 / p99 in ms | First | Second | Third |
+|---|---|---|---|
+| No flood | 2.4 / 4.4 | 2.3 / 4.5 | 2.3 / 3.7 |
+| Flood | 2.2 / 4.2 | 2.3 / 3.7 | 2.4 / 4.0 |
+
+The budgets' first 1,024 connections were spent in the warm-up, so their cost is not in these figures.
 
 ## Relays
 

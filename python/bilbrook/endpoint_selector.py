@@ -89,6 +89,7 @@ class _Host:
     impaired_end_ns: int
     workers: list[Endpoint] = field(default_factory=list)
     is_in_use: bool = False
+    is_local: bool = False
     worker_index: int = 0
     full_worker_count: int = 0
     failure_count: int = 0
@@ -131,7 +132,7 @@ class _Link:
         self.progress: ServerProgress | None = None
         self.is_draining = self.is_silent = self.is_return_requested = self.is_local = False
         self.transits_ns: deque[int] = deque(maxlen=_TRANSIT_SAMPLE_COUNT)
-        self._last_send_time_ns = self._last_arrival_time_ns = 0
+        self.path_tolerance_ns = self._last_send_time_ns = self._last_arrival_time_ns = 0
         # The best position of any server at `_target_time_ns`, which this one has yet to reach.
         self._target: ServerProgress | None = None
         self._previous_best: ServerProgress | None = None
@@ -182,6 +183,20 @@ class _Link:
             return False
         jitter_ns = max(other.transits_ns) - min(other.transits_ns)
         return min(self.transits_ns) - max(other.transits_ns) > max_extra_transit_ns + jitter_ns
+
+    def is_farther_than(self, other: "_Link") -> bool:
+        """Whether the fastest recent transit exceeds the other's by both paths' tolerances."""
+        return (
+            min(len(self.transits_ns), len(other.transits_ns)) >= _TRANSIT_SAMPLE_COUNT
+            and min(self.path_tolerance_ns, other.path_tolerance_ns) > 0
+            and min(self.transits_ns) - min(other.transits_ns)
+            > self.path_tolerance_ns + other.path_tolerance_ns
+        )
+
+    def is_always_farther_than(self, other: "_Link") -> bool:
+        """Like `is_farther_than`, but for every recent transit and beyond the jitter."""
+        tolerance_ns = self.path_tolerance_ns + other.path_tolerance_ns
+        return self.is_farther_than(other) and self.has_slower_path_than(other, tolerance_ns)
 
     def record_progress(
         self, reported: ServerProgress, best: ServerProgress, max_lag_ns: int, now_ns: int
@@ -342,7 +357,12 @@ class EndpointSelector:
     def on_locality(self, endpoint: Endpoint, is_local: bool) -> None:
         """A server on this client's host counts as healthy while it advances."""
         if link := self._links.get(endpoint):
-            link.is_local = is_local
+            link.is_local = link.host.is_local = is_local
+
+    def on_path_tolerance(self, endpoint: Endpoint, tolerance_ns: int) -> None:
+        """The server's share of the difference in transit time that prefers a nearer server."""
+        if link := self._links.get(endpoint):
+            link.path_tolerance_ns = tolerance_ns
 
     def on_silence(self, endpoint: Endpoint) -> None:
         """The connection is open, but silent until the next `on_status`."""
@@ -425,8 +445,17 @@ class EndpointSelector:
                 self._actions.stop_session(pending.endpoint)
         elif best.get_health(now_ns) < health:
             self._start_switch(best, f"{current.endpoint.node} is {health.name.lower()}", now_ns)
+        elif best.is_local and not current.is_local and best.is_healthy_and_advancing(now_ns):
+            self._start_switch(best, f"{best.endpoint.node} is on this host", now_ns)
+        elif (
+            not current.is_local
+            and best.is_healthy_and_advancing(now_ns)
+            and current.is_always_farther_than(best)
+        ):
+            self._start_switch(best, f"{best.endpoint.node} is nearer", now_ns)
         elif (
             best.is_return_requested
+            and (best.is_local or not (current.is_local or best.is_farther_than(current)))
             and best.is_healthy_and_advancing(now_ns)
             and elapsed_ns >= self._settings.return_interval_ns
         ):
@@ -478,6 +507,7 @@ class EndpointSelector:
         is_urgent = (
             not active
             or (is_searching and not active.is_healthy_and_advancing(now_ns))
+            or (preferred.is_local and not preferred.is_in_use and not active.is_local)
             or (len(self._links) == 1 and active.is_stalled())
         )
         pause_ns = interval_ns = (

@@ -211,12 +211,13 @@ class RelayConnector:
         template_id = relay_session.check_reject(message).template_id
         now_ns = read_loop_time_ns()
         if template_id == _SERVER_STATUS:
-            *progress, is_draining, is_return_requested, send_time_ns, is_local = (
-                message.unpack_fields("qqq??q?")
+            *progress, is_draining, is_return_requested, send_time_ns, is_local, tolerance_ns = (
+                message.unpack_fields("qqq??q?i")
             )
             link.silent_interval_count = 0
             self._selector.on_status(link.endpoint, ServerProgress(*progress), is_draining, now_ns)
             self._selector.on_locality(link.endpoint, is_local)
+            self._selector.on_path_tolerance(link.endpoint, tolerance_ns)
             if send_time_ns:
                 self._selector.on_timestamp(link.endpoint, send_time_ns, now_ns)
             if is_return_requested:

@@ -74,6 +74,10 @@ def apply_event(selector: EndpointSelector, event: dict[str, Any], time_ms: int)
             selector.on_switch_failed(endpoint, now_ns)
         case "timestamp":
             selector.on_timestamp(endpoint, now_ns - event["delayMs"] * MILLISECOND_NS, now_ns)
+        case "pathTolerance":
+            selector.on_path_tolerance(endpoint, event["toleranceMs"] * MILLISECOND_NS)
+        case "local":
+            selector.on_locality(endpoint, is_local=True)
         case "silence":
             selector.on_silence(endpoint)
         case "returnRequested":

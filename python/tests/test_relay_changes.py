@@ -83,7 +83,7 @@ class ScriptedRelay:
             self._position_ns = int((100 + time.monotonic() - self.lag_s) * 1e9)
         is_return_requested = self._is_return_requested and not flags and not self._has_session
         block = struct.pack(
-            "<qqq??9x", 6, 1, self._position_ns, flags == FLAG_DEGRADED, is_return_requested
+            "<qqq??13x", 6, 1, self._position_ns, flags == FLAG_DEGRADED, is_return_requested
         )
         if self.sends_status:
             control.feed_data(encode_message(SCHEMA_ID, SERVER_STATUS, block, b"", VERSION))

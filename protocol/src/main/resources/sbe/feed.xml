@@ -107,6 +107,7 @@
     <field name="isReturnRequested" id="2" type="uint8" description="1 asks a standby that prefers this relay to start a session"/>
     <field name="sendTimeNs" id="3" type="int64" description="Market time; 0 unless the relay knows it to within 2 ms"/>
     <field name="isLocal" id="4" type="uint8" description="1 if the client is on the host of this forwarding edge, and should stay while it advances"/>
+    <field name="pathToleranceNs" id="5" type="int32" description="The error bound of sendTimeNs, and at least an eighth of the spread target; 0 without sendTimeNs, and during a warm-up"/>
   </sbe:message>
   <sbe:message name="StartSession" id="17" description="On a standby connection. The answer is a LogonReply or a Reject"/>
   <sbe:message name="Standby" id="18" description="Ends the session, if any, and keeps the connection alive">
@@ -182,6 +183,7 @@
     <field name="batchCount" id="22" type="int32" description="Keys since the previous report"/>
     <field name="slowParentStripeCount" id="23" type="int32" description="Stripes from slowParent since the previous report"/>
     <field name="localParticipantCount" id="24" type="int32" description="Those on the host of a forwarding edge, which a drain does not move"/>
+    <field name="isWarmingUp" id="25" type="uint8" description="1 while its lags are those of a cold process"/>
     <group name="firms" id="14">
       <field name="firmId" id="15" type="int32"/>
       <field name="delayNs" id="16" type="int32"/>

@@ -193,6 +193,7 @@ final class RelayConnector
         progress.isDraining() != 0,
         receiveTimeNs);
     selector.onLocality(link.getEndpoint(), status.isLocal() != 0);
+    selector.onPathTolerance(link.getEndpoint(), status.pathToleranceNs());
     if (status.sendTimeNs() != 0) {
       selector.onTimestamp(link.getEndpoint(), status.sendTimeNs(), receiveTimeNs);
     }

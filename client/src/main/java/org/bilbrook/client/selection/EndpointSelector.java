@@ -185,11 +185,24 @@ public final class EndpointSelector {
   /**
    * Sets whether the server is on this client's host. Such a server counts as healthy while it
    * advances, since the host's link could not carry the feeds of all its clients from elsewhere.
+   * For the same reason the client redials it urgently, and returns without a request.
    */
   public void onLocality(Endpoint endpoint, boolean isLocal) {
     Link link = findLink(endpoint);
     if (link != null) {
       link.isLocal = isLocal;
+      link.host.isLocal = isLocal;
+    }
+  }
+
+  /**
+   * Sets the server's share of the difference in transit time at which the nearer of two healthy
+   * servers is preferred; 0 disables that comparison.
+   */
+  public void onPathTolerance(Endpoint endpoint, long toleranceNs) {
+    Link link = findLink(endpoint);
+    if (link != null) {
+      link.pathToleranceNs = toleranceNs;
     }
   }
 
@@ -311,7 +324,14 @@ public final class EndpointSelector {
     } else if (best.getHealth(nowNs).compareTo(health) < 0) {
       String state = health.name().toLowerCase(Locale.ROOT);
       startSwitch(best, current.endpoint.node() + " is " + state, nowNs);
+    } else if (best.isLocal && !current.isLocal && best.isHealthyAndAdvancing(nowNs)) {
+      startSwitch(best, best.endpoint.node() + " is on this host", nowNs);
+    } else if (!current.isLocal
+        && best.isHealthyAndAdvancing(nowNs)
+        && current.isAlwaysFartherThan(best)) {
+      startSwitch(best, best.endpoint.node() + " is nearer", nowNs);
     } else if (best.isReturnRequested
+        && (best.isLocal || !(current.isLocal || best.isFartherThan(current)))
         && best.isHealthyAndAdvancing(nowNs)
         && nowNs - activationTimeNs >= settings.returnIntervalNs()) {
       startSwitch(best, best.endpoint.node() + " requested a return", nowNs);
@@ -384,6 +404,7 @@ public final class EndpointSelector {
     boolean isUrgent =
         active == null
             || (isSearching && !active.isHealthyAndAdvancing(nowNs))
+            || (hosts.getPreferred().isLocal && !hosts.getPreferred().isInUse && !active.isLocal)
             || (links.size() == 1 && active.isStalled());
     long intervalNs = isUrgent ? settings.dialIntervalNs() : settings.standbyDelayNs();
     long pauseNs = intervalNs;

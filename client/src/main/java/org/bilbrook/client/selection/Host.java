@@ -14,6 +14,9 @@ final class Host {
   boolean isInUse;
   int failureCount;
 
+  /** Whether its last status said that the client is on the same machine. */
+  boolean isLocal;
+
   /** Until this time the host is avoided, because it did not serve this client. */
   long impairedEndNs;
 

@@ -35,6 +35,9 @@ final class Link {
   boolean isLocal;
   boolean isReturnRequested;
 
+  /** 0 unless the server has stated one. */
+  long pathToleranceNs;
+
   /** The best position of any server at {@link #targetTimeNs}, which this one has yet to reach. */
   private @Nullable ServerProgress target;
 
@@ -104,15 +107,33 @@ final class Link {
     if (Math.min(transitCount, other.transitCount) < TRANSIT_SAMPLE_COUNT || other.isSilent) {
       return false;
     }
-    long minNs = Long.MAX_VALUE;
-    long otherMinNs = Long.MAX_VALUE;
     long otherMaxNs = Long.MIN_VALUE;
-    for (int index = 0; index < TRANSIT_SAMPLE_COUNT; index++) {
-      minNs = Math.min(minNs, transitsNs[index]);
-      otherMinNs = Math.min(otherMinNs, other.transitsNs[index]);
-      otherMaxNs = Math.max(otherMaxNs, other.transitsNs[index]);
+    for (long transitNs : other.transitsNs) {
+      otherMaxNs = Math.max(otherMaxNs, transitNs);
     }
-    return minNs - otherMaxNs > maxExtraTransitNs + otherMaxNs - otherMinNs;
+    long jitterNs = otherMaxNs - other.findMinTransitNs();
+    return findMinTransitNs() - otherMaxNs > maxExtraTransitNs + jitterNs;
+  }
+
+  /** Returns whether the fastest recent transit exceeds the other's by both paths' tolerances. */
+  boolean isFartherThan(Link other) {
+    return Math.min(transitCount, other.transitCount) >= TRANSIT_SAMPLE_COUNT
+        && Math.min(pathToleranceNs, other.pathToleranceNs) > 0
+        && findMinTransitNs() - other.findMinTransitNs() > pathToleranceNs + other.pathToleranceNs;
+  }
+
+  /** Like {@link #isFartherThan}, but for every recent transit and beyond the jitter. */
+  boolean isAlwaysFartherThan(Link other) {
+    return isFartherThan(other)
+        && hasSlowerPathThan(other, pathToleranceNs + other.pathToleranceNs);
+  }
+
+  private long findMinTransitNs() {
+    long minNs = Long.MAX_VALUE;
+    for (long transitNs : transitsNs) {
+      minNs = Math.min(minNs, transitNs);
+    }
+    return minNs;
   }
 
   /**

@@ -93,6 +93,9 @@ class EndpointSelectorTest {
       case "timestamp" ->
           selector.onTimestamp(
               endpoint, nowNs - event.get("delayMs").asLong() * MILLISECOND_NS, nowNs);
+      case "pathTolerance" ->
+          selector.onPathTolerance(endpoint, event.get("toleranceMs").asLong() * MILLISECOND_NS);
+      case "local" -> selector.onLocality(endpoint, true);
       case "silence" -> selector.onSilence(endpoint);
       case "returnRequested" -> selector.onReturnRequested(endpoint);
       case "sessionStarted" -> selector.onSessionStarted(endpoint, nowNs);

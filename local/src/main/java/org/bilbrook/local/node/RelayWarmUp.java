@@ -127,6 +127,7 @@ final class RelayWarmUp {
         () -> createNode(NodeRole.RELAY, network),
         () -> registry,
         ByteBuffer::allocateDirect,
+        () -> false,
         (_, _, _, threadAgents) -> agents.addAll(threadAgents));
   }
 

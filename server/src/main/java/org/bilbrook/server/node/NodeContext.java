@@ -98,6 +98,9 @@ public interface NodeContext {
    */
   void startWarmUp(Runnable warmUp);
 
+  /** Returns whether a warm-up has yet to end. Thread-safe. */
+  boolean isWarmingUp();
+
   /** Logs one line and ends the process; for a thread that is not an event loop. */
   void failNode(String component, Throwable cause);
 

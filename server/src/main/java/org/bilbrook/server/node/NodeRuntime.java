@@ -268,6 +268,11 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
   }
 
   @Override
+  public boolean isWarmingUp() {
+    return !isWarm;
+  }
+
+  @Override
   public void failNode(String component, Throwable cause) {
     if (isClosing) {
       LOG.warn("{} failed during shutdown: {}", component, cause.toString());

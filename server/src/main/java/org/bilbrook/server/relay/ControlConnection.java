@@ -41,7 +41,7 @@ final class ControlConnection implements ConnectionHandler {
   /** Keeps a client that ignores requests from using up those of others. */
   private static final long RETURN_REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Well below the difference at which a client prefers another path. */
+  /** Well below the difference at which a client takes a path for impaired. */
   private static final long MAX_CLOCK_BOUND_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   final Connection connection;
@@ -87,8 +87,10 @@ final class ControlConnection implements ConnectionHandler {
             connection::send, codec.startMessage(new EndpointsEncoder()).endpoints(current))) {
       endpoints = current;
     }
+    boolean isWarm = !context.state.isWarmingUp.getAsBoolean();
     boolean isReturnRequested =
         session == null
+            && isWarm
             && isPreferred
             && nowNs - nextReturnRequestTimeNs >= 0
             && owner.takeReturnPermit(nowNs);
@@ -100,7 +102,9 @@ final class ControlConnection implements ConnectionHandler {
     MarketClock clock = context.node.marketClock();
     boolean isClockExact =
         clock.isSynchronized() && !clock.isDoubtful() && clock.getBoundNs() <= MAX_CLOCK_BOUND_NS;
+    long toleranceNs = Math.max(clock.getBoundNs(), context.node.settings().spreadTargetNs() / 8);
     status
+        .pathToleranceNs(isClockExact && isWarm ? (int) toleranceNs : 0)
         .sendTimeNs(isClockExact ? clock.getTimeNs() : 0)
         .isLocal((short) (isLocal && !isRelayLeaving() ? 1 : 0))
         .isReturnRequested((short) (isReturnRequested ? 1 : 0))

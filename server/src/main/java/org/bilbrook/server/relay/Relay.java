@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.agrona.concurrent.Agent;
@@ -30,10 +31,11 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
       Supplier<TreeNode> nodeFactory,
       Supplier<FirmRegistry> registry,
       IntFunction<ByteBuffer> spoolAllocator,
+      BooleanSupplier isWarmingUp,
       ThreadStarter starter) {
     List<RelayWorker> workers = new ArrayList<>();
     TreeNode treeNode = nodeFactory.get();
-    var state = new RelayState(new UplinkBudget(treeNode));
+    var state = new RelayState(new UplinkBudget(treeNode), isWarmingUp);
     NodeConfig config = treeNode.config();
     if (treeNode.cluster().getEdgeRelays().contains(config)) {
       TreeNode fetchNode = nodeFactory.get();

@@ -37,6 +37,7 @@ public final class RelayService {
             () -> TreeNode.create(context),
             context.getFirmRegistry(),
             allocator,
+            context::isWarmingUp,
             context::startEventLoop);
     List<RelayWorker> workers = relay.workers();
     workers.forEach(worker -> recorders.add(worker.getContext().recorder));

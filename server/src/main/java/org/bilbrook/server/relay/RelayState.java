@@ -2,6 +2,7 @@ package org.bilbrook.server.relay;
 
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a relay's tree thread publishes to its other threads. */
@@ -45,7 +46,11 @@ final class RelayState {
 
   final UplinkBudget uplink;
 
-  RelayState(UplinkBudget uplink) {
+  /** Until the warm-up ends, the relay's delays mean nothing, and it attracts no participants. */
+  final BooleanSupplier isWarmingUp;
+
+  RelayState(UplinkBudget uplink, BooleanSupplier isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
     this.uplink = uplink;
   }
 }

@@ -308,6 +308,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
         reports.writeReport(
             leader.getEpoch(), observedCommitIndex, arrivalLagNs, slowParent.name());
     report.batchCount(unreportedKeyCount).slowParentStripeCount(slowParent.stripeCount());
+    report.isWarmingUp((short) (state.isWarmingUp.getAsBoolean() ? 1 : 0));
     unreportedKeyCount = 0;
     parents.sendReport(report.buffer(), report.limit());
     status =

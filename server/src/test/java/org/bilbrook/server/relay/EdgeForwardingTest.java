@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import static org.bilbrook.server.relay.SimulatedTree.MILLISECOND_NS;
 import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -28,6 +29,7 @@ class EdgeForwardingTest {
   private SimulatedTree tree;
   private List<String> edges;
   private String uplinkRate = "480MiB";
+  private boolean hasSeparateHosts;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4, 5, 6, 16, 77})
@@ -238,6 +240,37 @@ class EdgeForwardingTest {
     tree.assertPromisesHold();
   }
 
+  /** After 12 s, the backoff for a remote relay would be 5 s. */
+  @Test
+  void returnsLocalParticipantAtOnceButNothingElseDuringWarmUp() throws IOException {
+    hasSeparateHosts = true;
+    startTree(1, 6);
+    RecordingParticipant remote = tree.participants.getFirst();
+    RecordingParticipant local =
+        tree.addParticipant(
+            tree.cluster.getNode("relay-1").host(),
+            addFirmOf(0),
+            ParticipantSettings.createDefault());
+    tree.runBatches(1500);
+    tree.killNode("relay-1");
+    tree.simulation.runFor(12 * SECOND_NS);
+    for (NodeConfig source : tree.cluster.getNodes()) {
+      tree.simulation.setDelay(source.name(), "relay-1", 50 * MILLISECOND_NS, 0);
+    }
+    tree.simulation.setDelay("relay-1", "relay-1", 50_000, 0);
+    tree.warmingRelayNames.add("relay-1");
+
+    tree.startRelay("relay-1");
+    tree.runBatches(1000);
+
+    assertEquals("relay-1", local.client.getRelayName());
+    local.client.close();
+    tree.runBatches(5000);
+    assertNotEquals("relay-1", remote.client.getRelayName());
+    assertEquals(List.of(), tree.leader.getStatus().excludedRelays());
+    assertEquals(List.of(), createTree().listChildren("relay-1"));
+  }
+
   /** Of 15.7 MB/s, five children take 4.8, and each feed 3.9. */
   @Test
   void refusesRemoteParticipantsBeyondUplinkButNotLocalOnes() throws IOException {
@@ -296,7 +329,8 @@ class EdgeForwardingTest {
                 .withSetting("release.edge_forwarding", "true")
                 .withSetting("release.uplink_rate_bytes", uplinkRate)
                 .withSetting("release.spread_target", "\"20ms\""),
-            spoolSize);
+            spoolSize,
+            hasSeparateHosts);
     edges = new ArrayList<>(tree.cluster.getEdgeRelays().stream().map(NodeConfig::name).toList());
     tree.simulation.setTickNs(200_000);
     for (NodeConfig source : tree.cluster.getNodes()) {

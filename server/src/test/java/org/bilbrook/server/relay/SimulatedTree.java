@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -69,6 +70,7 @@ final class SimulatedTree {
   final Map<String, List<DeliveryRecorder>> recordersByRelay = new HashMap<>();
   final Map<String, RelayWorker> firstWorkerByRelay = new HashMap<>();
   final Map<String, MarketClock> clocksByNode = new HashMap<>();
+  final Set<String> warmingRelayNames = new HashSet<>();
   int payloadLength = 32;
   long firstSequence = 1;
   int resultCount;
@@ -90,13 +92,25 @@ final class SimulatedTree {
 
   SimulatedTree(long seed, Path directory, LocalTopology topology, String spoolSize)
       throws IOException {
+    this(seed, directory, topology, spoolSize, false);
+  }
+
+  /** With {@code hasSeparateHosts}, each node's host has its name, and otherwise all share one. */
+  SimulatedTree(
+      long seed, Path directory, LocalTopology topology, String spoolSize, boolean hasSeparateHosts)
+      throws IOException {
     simulation = new Simulation(seed);
     simulation.setTickNs(100_000);
     try (var ports = new PortAllocator()) {
-      cluster =
+      ClusterConfig local =
           topology
               .withSetting("release.spool_bytes", '"' + spoolSize + '"')
               .initializeCluster(directory, ports);
+      cluster =
+          hasSeparateHosts
+              ? local.withNodes(
+                  local.getNodes().stream().map(SimulatedTree::moveToOwnHost).toList())
+              : local;
     }
     settings = cluster.getSettings(ReleaseSettings.DEFAULTS);
     forwardingTopology = new LiveTopology(cluster);
@@ -137,6 +151,7 @@ final class SimulatedTree {
                 () -> createNode(cluster.getNode(name)),
                 () -> frozenRegistriesByRelay.getOrDefault(name, registry),
                 ByteBuffer::allocate,
+                () -> warmingRelayNames.contains(name),
                 (_, network, _, agents) -> agents.forEach(((SimulatedNetwork) network)::addAgent))
             .workers();
     workers.stream().findFirst().ifPresent(worker -> firstWorkerByRelay.put(name, worker));
@@ -330,6 +345,19 @@ final class SimulatedTree {
         || (state == FeedState.LIVE
             && (participant.deliveries.isEmpty()
                 || participant.getLastBatchNumber() == log.getLastBatchNumber()));
+  }
+
+  private static NodeConfig moveToOwnHost(NodeConfig node) {
+    return new NodeConfig(
+        node.name(),
+        node.role(),
+        node.name(),
+        node.bindHost(),
+        node.ports(),
+        node.zone(),
+        node.threadCount(),
+        node.parents(),
+        node.dataDirectory());
   }
 
   private static Firm createFirm(int id, FirmRole role, long pinnedDelayNs, boolean isRevoked) {

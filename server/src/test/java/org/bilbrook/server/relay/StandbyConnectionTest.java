@@ -37,7 +37,7 @@ class StandbyConnectionTest {
     tree.simulation.runFor(800 * MILLISECOND_NS);
 
     assertEquals(4, standby.serverStatusCount);
-    assertEquals(4 * 43, standby.bytes.size());
+    assertEquals(4 * 47, standby.bytes.size());
     assertEquals(0, getParticipantCount());
   }
 

@@ -69,8 +69,7 @@ final class LastingFaults {
         List<String> peers = names.subList(0, random.nextInt(names.size()) + 1);
         GreyFault fault = LINK_FAULTS.get(random.nextInt(LINK_FAULTS.size()));
         if (fault == GreyFault.DELAY) {
-          // For a shorter delay, see journal/bugs/participant-stays-on-slightly-slower-path.md.
-          long delayNs = random.nextLong(12_000_000, 20_000_000);
+          long delayNs = random.nextLong(1_000_000, 20_000_000);
           run.simulation.impairLinks(host.name, peers, delayNs, Long.MAX_VALUE);
         } else {
           fault.injectFault(host, peers, random);

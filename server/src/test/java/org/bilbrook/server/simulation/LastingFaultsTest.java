@@ -103,18 +103,9 @@ class LastingFaultsTest {
     assertTrue(run.awaitTrading(3000), "gateways stay on ingress-1");
   }
 
-  @Test
-  void participantLeavesRelayWithDelayedLink() {
-    assertTradingWithDelayedLink(20);
-  }
-
-  @Test
-  @ExpectedFailure("journal/bugs/participant-stays-on-slightly-slower-path.md")
-  void participantLeavesRelayWithSlightlyDelayedLink() {
-    assertTradingWithDelayedLink(8);
-  }
-
-  private static void assertTradingWithDelayedLink(long delayMs) {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 4, 8, 20})
+  void participantLeavesRelayWithDelayedLink(long delayMs) {
     ScriptedRun run = startRun();
     ParticipantHost participant = run.cluster.participants.getFirst();
     run.simulation.impairLinks(

@@ -212,6 +212,11 @@ final class SimulatedNodeContext implements NodeContext {
   public void startWarmUp(Runnable warmUp) {}
 
   @Override
+  public boolean isWarmingUp() {
+    return false;
+  }
+
+  @Override
   public void failNode(String component, Throwable cause) {
     if (host.expectedFailures == null) {
       throw new AssertionError(component + " of " + host + " failed", cause);

@@ -2,7 +2,9 @@ package org.bilbrook.tools.misbehaviour;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
@@ -41,20 +46,32 @@ public final class MisbehavingClientsMain {
   /** Returns the count of each response, which the connections update. */
   @SuppressWarnings("FutureReturnValueIgnored") // Closing the scheduler cancels the task.
   private static Map<String, Integer> scheduleConnections(
-      ScheduledExecutorService scheduler, Kind kind, long intervalNs, Credentials credentials) {
+      ScheduledExecutorService scheduler, Kind kind, long intervalNs, Credentials credentials)
+      throws SSLException {
     Map<String, Integer> responseCounts = new ConcurrentSkipListMap<>();
-    SSLSocketFactory tlsFactory = credentials.createTlsMaterial().getContext().getSocketFactory();
+    SSLContext tlsContext = credentials.createTlsMaterial().getContext();
+    SSLSocketFactory tlsFactory = tlsContext.getSocketFactory();
+    byte[] clientHello = recordClientHello(tlsContext);
     List<Endpoint> endpoints = credentials.ingresses();
     Runnable connection =
         () -> {
           Endpoint endpoint = endpoints.get(ThreadLocalRandom.current().nextInt(endpoints.size()));
           String response =
-              new MisbehavingConnection(kind, credentials).runConnection(endpoint, tlsFactory);
+              new MisbehavingConnection(kind, credentials)
+                  .runConnection(endpoint, tlsFactory, clientHello);
           responseCounts.merge(response, 1, Integer::sum);
         };
     long phaseNs = ThreadLocalRandom.current().nextLong(intervalNs);
     scheduler.scheduleAtFixedRate(
         () -> Thread.startVirtualThread(connection), phaseNs, intervalNs, TimeUnit.NANOSECONDS);
     return responseCounts;
+  }
+
+  private static byte[] recordClientHello(SSLContext tlsContext) throws SSLException {
+    SSLEngine engine = tlsContext.createSSLEngine();
+    engine.setUseClientMode(true);
+    ByteBuffer output = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), output);
+    return Arrays.copyOf(output.array(), output.position());
   }
 }

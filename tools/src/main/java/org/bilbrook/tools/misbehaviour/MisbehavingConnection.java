@@ -61,12 +61,16 @@ final class MisbehavingConnection {
   }
 
   /** Connects to {@code endpoint}, misbehaves, and returns a description of the response. */
-  String runConnection(Endpoint endpoint, SSLSocketFactory tlsFactory) {
+  String runConnection(Endpoint endpoint, SSLSocketFactory tlsFactory, byte[] clientHello) {
     try (var socket = new Socket(endpoint.host(), endpoint.port(), getSourceAddress(), 0)) {
       socket.setSoTimeout(RESPONSE_TIMEOUT_MS);
       socket.setTcpNoDelay(true);
       if (kind == Kind.IDLE_TCP) {
         return readResponse(socket);
+      }
+      if (kind == Kind.REPLAYED_HELLO) {
+        socket.getOutputStream().write(clientHello);
+        return socket.getInputStream().read() < 0 ? "closed" : "answered";
       }
       var tlsSocket =
           (SSLSocket) tlsFactory.createSocket(socket, endpoint.host(), endpoint.port(), true);

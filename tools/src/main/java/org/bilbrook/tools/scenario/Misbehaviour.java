@@ -31,7 +31,9 @@ public record Misbehaviour(
     /** Connects, and starts no TLS handshake. */
     IDLE_TCP,
     /** Logs on, sends a backlog of expired orders, and disconnects at the first outcome. */
-    RECONNECT_WITH_BACKLOG;
+    RECONNECT_WITH_BACKLOG,
+    /** Sends a recorded {@code ClientHello}, which costs it no computation, and disconnects. */
+    REPLAYED_HELLO;
 
     /** Returns the key in the scenario file. */
     public String getKey() {

@@ -91,6 +91,9 @@ final class EdgeMeter {
     edge.arrivalLagNs = report.arrivalLagNs();
     edge.lagNs = Math.max(report.arrivalLagNs(), report.sendLagNs());
     edge.node.setDelayNs(edge.lagNs);
+    if (report.isWarmingUp() != 0) {
+      edge.node.clearLag();
+    }
     edge.participantCount = report.participantCount();
     edge.hasOnlyLocalParticipants =
         edge.participantCount > 0 && report.localParticipantCount() == edge.participantCount;

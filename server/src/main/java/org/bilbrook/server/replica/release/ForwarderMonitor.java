@@ -29,7 +29,7 @@ final class ForwarderMonitor {
   /** For an edge that has never reported, since the nodes of a cluster do not start together. */
   private static final int START_TICK_COUNT = 10 * TICKS_PER_SECOND;
 
-  /** A failed edge forwards again after it has reported for this long. */
+  /** A failed edge forwards again after it has reported for this long, and is warm. */
   private static final int RETURN_TICK_COUNT = 2 * TICKS_PER_SECOND;
 
   /**
@@ -53,6 +53,7 @@ final class ForwarderMonitor {
     int silentTickCount = FAILURE_TICK_COUNT - START_TICK_COUNT;
     long reportingTickCount;
     long limitedTickCount;
+    boolean isWarmingUp;
 
     /** The parent that the last {@link #slowReportCount} reports have all named. */
     String slowParent = "";
@@ -97,10 +98,12 @@ final class ForwarderMonitor {
    *
    * @param stripeCount the stripes that {@code slowParent} has sent during {@code batchCount} keys
    */
-  void recordReport(String name, String slowParent, int stripeCount, int batchCount) {
+  void recordReport(
+      String name, String slowParent, int stripeCount, int batchCount, boolean isWarmingUp) {
     Edge edge = getEdge(name);
     edge.silentTickCount = 0;
     edge.reportingTickCount = Math.max(1, edge.reportingTickCount);
+    edge.isWarmingUp = isWarmingUp;
     if (!slowParent.equals(edge.slowParent)) {
       edge.slowParent = slowParent;
       edge.restartMeasurement();
@@ -149,7 +152,10 @@ final class ForwarderMonitor {
       if (edge.isSilent()) {
         limit = Member.FAILED;
       } else if (limit == Member.FAILED) {
-        limit = edge.reportingTickCount >= RETURN_TICK_COUNT ? Member.UNLIMITED : limit;
+        limit =
+            edge.reportingTickCount >= RETURN_TICK_COUNT && !edge.isWarmingUp
+                ? Member.UNLIMITED
+                : limit;
       } else if (edge.limitedTickCount >= LIMIT_TICK_COUNT) {
         limit = Member.UNLIMITED;
       } else if (limitsByName.isEmpty()

@@ -265,7 +265,11 @@ final class ReleaseCoordinator {
     edges.recordReport(relay, slowParent, report, nowNs);
     if (forwarders != null) {
       forwarders.recordReport(
-          relay, slowParent, report.slowParentStripeCount(), report.batchCount());
+          relay,
+          slowParent,
+          report.slowParentStripeCount(),
+          report.batchCount(),
+          report.isWarmingUp() != 0);
     }
     ObservedCommit known = observedCommit;
     if (report.epoch() == logEpoch.getAsLong()

@@ -104,6 +104,7 @@ class EdgeExclusionTest {
     RelayReportEncoder report =
         new FeedCodec()
             .startMessage(new RelayReportEncoder())
+            .isWarmingUp((short) 0)
             .timeNs(++nowNs)
             .participantCount(participantCount)
             .participantCapacity(4096);
@@ -137,6 +138,7 @@ class EdgeExclusionTest {
         RelayReportEncoder report =
             new FeedCodec()
                 .startMessage(new RelayReportEncoder())
+                .isWarmingUp((short) 0)
                 .timeNs(nowNs)
                 .sendLagNs(computeSendLagNs.applyAsLong(index))
                 .arrivalLagNs(index == lateArrivalIndex ? OVERLOAD_LAG_NS : 0)
