@@ -40,4 +40,5 @@ segment free therefore applies the state that a leader would propose, which it c
 
 The five expected failures of `RetentionFaultTest` pass unchanged. `LoggedRetentionTest` passed 300 seeds of crashes, power loss, partitions, replaced disks, changed limits and a failing export.
 Four planted bugs each failed one of its cases: deletion without the decision, no rule for a new epoch, no wait for an absent holder, and no rule for a full disk.
+An independent model tester found no gap on real processes under load, after replacing all three disks while the export was missing. Full disks and a log with earlier deletions ran only in simulation.
 No Spin model covers retention.

@@ -35,3 +35,8 @@ and one back, under one order a millisecond, and fails on any decoding error in 
 - An upgrade at the peak rate, and the length of its pauses. Each step is a rolling restart.
 - A level that raises the version of a wire schema. SBE encoders write one fixed version, so that release must select the encoder or the header by the level.
 - A node that is downgraded between the leader's check and the commit exits like any other below the level.
+
+## Not built
+
+A node reloads a renewed certificate, but a new CA still needs a full stop, and there is no list of revoked certificates. A credentials file holds one CA in both client libraries,
+and the existing CA permits no intermediate, so cross-signing cannot bridge two. A logged deny list can start at a later format level.

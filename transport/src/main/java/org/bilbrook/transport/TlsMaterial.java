@@ -15,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The trusted CA certificates and, optionally, this process's certificate and private key.
- * Immutable and thread-safe; creation takes milliseconds, so share one instance. The factory
- * methods throw {@link IllegalArgumentException} for malformed PEM text.
+ * Thread-safe; creation takes milliseconds, so share one instance. The factory methods throw {@link
+ * IllegalArgumentException} for malformed PEM text.
  */
 public final class TlsMaterial {
   private static final Pattern PRIVATE_KEY_PATTERN =
@@ -39,23 +40,24 @@ public final class TlsMaterial {
 
   private record Identity(String name, X509Certificate certificate, PrivateKey key) {}
 
-  private final SSLContext context;
-  private final @Nullable Identity identity;
+  private record Keys(SSLContext context, @Nullable Identity identity) {}
+
+  /** Shared with the copies that differ in their claims or locator. */
+  private final AtomicReference<Keys> keys;
+
   private final MembershipClaims claims;
   private final PeerLocator locator;
 
   private TlsMaterial(SSLContext context, @Nullable Identity identity) {
-    this(context, identity, MembershipClaims.NONE, PeerLocator.FIXED);
+    this(
+        new AtomicReference<>(new Keys(context, identity)),
+        MembershipClaims.NONE,
+        PeerLocator.FIXED);
   }
 
-  private TlsMaterial(
-      SSLContext context,
-      @Nullable Identity identity,
-      MembershipClaims claims,
-      PeerLocator locator) {
+  private TlsMaterial(AtomicReference<Keys> keys, MembershipClaims claims, PeerLocator locator) {
     this.locator = locator;
-    this.context = context;
-    this.identity = identity;
+    this.keys = keys;
     this.claims = claims;
   }
 
@@ -97,32 +99,43 @@ public final class TlsMaterial {
 
   /** Returns a copy whose handshakes with other nodes offer and check {@code newClaims}. */
   public TlsMaterial withClaims(MembershipClaims newClaims) {
-    return new TlsMaterial(context, identity, newClaims, locator);
+    return new TlsMaterial(keys, newClaims, locator);
   }
 
   /** Returns a copy whose outbound links find their peers through {@code newLocator}. */
   public TlsMaterial withLocator(PeerLocator newLocator) {
-    return new TlsMaterial(context, identity, claims, newLocator);
+    return new TlsMaterial(keys, claims, newLocator);
+  }
+
+  /** Makes later handshakes of this material and its copies use the keys of {@code other}. */
+  public void replaceKeys(TlsMaterial other) {
+    keys.set(other.keys.get());
+  }
+
+  /** Returns a copy that {@link #replaceKeys} on this material does not change. */
+  public TlsMaterial copyCurrentKeys() {
+    return new TlsMaterial(new AtomicReference<>(keys.get()), claims, locator);
   }
 
   /** Returns the common name of this process's certificate, or null without an identity. */
   public @Nullable String getName() {
+    Identity identity = keys.get().identity;
     return identity == null ? null : identity.name();
   }
 
   /** Returns this process's certificate; valid only with an identity. */
   public X509Certificate getCertificate() {
-    return Objects.requireNonNull(identity).certificate();
+    return Objects.requireNonNull(keys.get().identity).certificate();
   }
 
   /** Returns the key of {@link #getCertificate}. */
   public PrivateKey getPrivateKey() {
-    return Objects.requireNonNull(identity).key();
+    return Objects.requireNonNull(keys.get().identity).key();
   }
 
   /** Returns the context, for servers outside this transport such as an HTTPS endpoint. */
   public SSLContext getContext() {
-    return context;
+    return keys.get().context;
   }
 
   PeerLocator getLocator() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.server.node.admin.AdminAcceptor;
+import org.bilbrook.server.node.admin.CertificateReloader;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.ConfigurationStore;
 import org.bilbrook.server.node.admin.FirmRegistry;
@@ -66,11 +67,15 @@ public final class ControlService {
     agents.addAll(topologyService.getAgents());
     runtime.startEventLoop("control", network, IdlePolicy.BLOCKING, agents);
 
-    Instant expiryTime = new CertificateStore(runtime.getCluster()).readExpiryTime(node.name());
+    var certificate =
+        new CertificateReloader(
+            new CertificateStore(runtime.getCluster()), node.name(), runtime.getTlsMaterial());
+    runtime.scheduleDiskTask(
+        "certificate", CertificateReloader.INTERVAL_NS, certificate::reloadCertificate);
     runtime.addReadinessCheck(
-        "certificate is renewed (it expired at " + expiryTime + ")",
-        () -> Instant.now().isBefore(expiryTime));
-    ProcessMetrics.addMetrics(runtime, expiryTime);
+        "certificate is renewed (it has expired)",
+        () -> Instant.now().isBefore(certificate.getExpiryTime()));
+    ProcessMetrics.addMetrics(runtime, certificate::getExpiryTime);
     runtime.closeOnShutdown(new HttpEndpoints(runtime));
   }
 

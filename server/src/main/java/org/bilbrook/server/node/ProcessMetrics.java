@@ -4,12 +4,13 @@ import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Supplier;
 
 /** The metrics that every node has, whatever its role. */
 final class ProcessMetrics {
   private ProcessMetrics() {}
 
-  static void addMetrics(NodeRuntime runtime, Instant certificateExpiryTime) {
+  static void addMetrics(NodeRuntime runtime, Supplier<Instant> certificateExpiryTime) {
     NodeMetrics metrics = runtime.getMetrics();
     var node = runtime.getNode();
     metrics.addGauge(
@@ -33,7 +34,7 @@ final class ProcessMetrics {
     metrics.addGauge(
         "certificate_expiry_timestamp_seconds",
         "Time at which this node's certificate or its CA expires",
-        certificateExpiryTime::getEpochSecond);
+        () -> certificateExpiryTime.get().getEpochSecond());
     metrics.addGauge(
         "heap_used_bytes",
         "Java heap in use",

@@ -98,12 +98,13 @@ final class CheckpointSigner {
       if (nextBatchNumber == request.firstBatchNumber()) {
         return null;
       }
+      TlsMaterial keys = identity.copyCurrentKeys();
       try {
         return Checkpoint.signDigest(
             request.limitTo(nextBatchNumber - 1),
             digest.digest(),
-            identity.getPrivateKey(),
-            identity.getCertificate());
+            keys.getPrivateKey(),
+            keys.getCertificate());
       } catch (GeneralSecurityException e) {
         LOGGER.error("cannot sign a checkpoint with this node's key: {}", e.getMessage());
         return null;
