@@ -1,5 +1,6 @@
 package org.bilbrook.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -11,20 +12,26 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.bilbrook.audit.OrderVerifier;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.gateway.GatewayClient;
+import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
+import org.bilbrook.log.Configuration;
 import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogLoader;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogWriter;
+import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.server.setup.PortAllocator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -47,6 +54,8 @@ class StoredLogTest {
   private static final long EPOCH_0_3_0 = 2026119346948399227L;
   private static final String PAYLOADS_NAME = "payloads.txt";
   private static final int ORDER_COUNT = 100;
+  private static final String RETIRED_REPLICA = "replica-4";
+  private static final Pattern PAYLOAD = Pattern.compile("\"payload\":\"(\\w+)\"");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -69,18 +78,40 @@ class StoredLogTest {
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0", "0.3.0", "0.4.0"})
   void startsOnRestoredBackup(String version) throws Exception {
-    startCluster();
-    Path fixture = FIXTURES.resolve(version);
-    runSuccessfully("verify", fixture);
-    cluster.getNodes().forEach(LocalNode::kill);
-    for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
-      IoUtil.delete(replica.getDataDirectory().toFile(), false);
-      runSuccessfully("log", "restore", configOption, replica.getName(), fixture);
-    }
-    startNodes();
-    runSuccessfully("halt", configOption);
+    startOnRestoredBackup(FIXTURES.resolve(version));
 
-    assertFeedEquals(Files.readAllLines(fixture.resolve(PAYLOADS_NAME)));
+    assertFeedEquals(Files.readAllLines(FIXTURES.resolve(version).resolve(PAYLOADS_NAME)));
+  }
+
+  @Test
+  void readsConfigurationsOfRelease040() {
+    LogTail tail = loadLog(FIXTURES.resolve("0.4.0"));
+
+    Configuration inSnapshot = tail.getSnapshot().getLastRecord().configuration().configuration();
+    Configuration last = tail.getLastConfiguration().configuration();
+    assertEquals(2, inSnapshot.newVoters().names().size());
+    assertEquals(List.of("replica-1", "replica-2", "replica-3"), last.newVoters().names());
+    assertEquals(List.of(RETIRED_REPLICA), last.retiredNames());
+  }
+
+  @Test
+  void restoresTopologyAndLabelledResultsOfRelease040() throws Exception {
+    Path fixture = FIXTURES.resolve("0.4.0");
+    startOnRestoredBackup(fixture);
+
+    CommandResult addition = addReplica(RETIRED_REPLICA);
+    assertTrue(addition.toString().contains("was removed"), addition::toString);
+    runSuccessfully("firm", "rotate", "acme", configOption, "--output-directory=" + directory);
+    String results =
+        runSuccessfully(
+            "tail",
+            "--credentials=" + directory.resolve("acme.credentials"),
+            "--topics=Q1",
+            "--from=1",
+            "--to=" + Files.readAllLines(fixture.resolve(PAYLOADS_NAME)).size());
+    assertEquals(
+        List.of("book", "fill"),
+        PAYLOAD.matcher(results).results().map(match -> match.group(1)).toList());
   }
 
   @Test
@@ -145,7 +176,10 @@ class StoredLogTest {
     }
   }
 
-  /** Writes a log with a complete segment, a snapshot, and entries after the snapshot. */
+  /**
+   * Writes a log with a complete segment, a snapshot with a demoted replica, and then that
+   * replica's promotion, a learner's addition and removal, and labelled results.
+   */
   @Test
   @EnabledIfSystemProperty(named = "fixtureVersion", matches = ".+")
   void writeFixture() throws Exception {
@@ -154,12 +188,28 @@ class StoredLogTest {
     Credentials credentials = addFirm("acme");
     List<String> payloads = new ArrayList<>(OrderSender.sendOrders(credentials, 0, 1, ORDER_COUNT));
     LocalNode leader = cluster.findLeader();
+    Path logDirectory = leader.getConfig().getLogDirectory();
+    cluster.getNodes(NodeRole.REPLICA).stream()
+        .filter(node -> !node.equals(leader))
+        .findFirst()
+        .orElseThrow()
+        .kill();
+    Polling.waitUntil(
+        "the follower is demoted",
+        () -> {
+          var logged = loadLog(logDirectory).getLastConfiguration();
+          return logged != null && logged.configuration().oldVoters().names().size() == 2;
+        });
     // The leader dies last, so that no later term supersedes its log.
     cluster.getNodes().stream().filter(node -> !node.equals(leader)).forEach(LocalNode::kill);
     leader.kill();
-    endSegment(leader.getConfig().getLogDirectory());
+    endSegment(logDirectory);
     startNodes();
     payloads.addAll(OrderSender.sendOrders(credentials, 1, payloads.size() + 1, ORDER_COUNT));
+    assertEquals(0, addReplica(RETIRED_REPLICA).exitStatus());
+    runSuccessfully("member", "remove", RETIRED_REPLICA, "--force", configOption);
+    publishLabelledResults();
+    payloads.addAll(List.of("book", "")); // A batch omits the payload of a private result.
     addFirm("later"); // Its entry records that all orders are committed.
 
     Path fixture = FIXTURES.resolve(System.getProperty("fixtureVersion"));
@@ -171,6 +221,45 @@ class StoredLogTest {
     for (long number : LogFiles.listSegmentNumbers(new FileDisk(fixture), 0, Long.MAX_VALUE)) {
       removeTrailingZeros(fixture.resolve(LogFiles.getSegmentName(number)));
     }
+  }
+
+  private void startOnRestoredBackup(Path fixture) throws IOException {
+    startCluster();
+    runSuccessfully("verify", fixture);
+    cluster.getNodes().forEach(LocalNode::kill);
+    for (LocalNode replica : cluster.getNodes(NodeRole.REPLICA)) {
+      IoUtil.delete(replica.getDataDirectory().toFile(), false);
+      runSuccessfully("log", "restore", configOption, replica.getName(), fixture);
+    }
+    startNodes();
+    runSuccessfully("halt", configOption);
+  }
+
+  private CommandResult addReplica(String name) throws IOException {
+    try (var ports = new PortAllocator()) {
+      String basePort = "--base-port=" + ports.allocatePorts(9);
+      return CommandResult.runCommand(
+          "member", "add", name, "--role=replica", "--host=127.0.0.1", basePort, configOption);
+    }
+  }
+
+  private void publishLabelledResults() throws Exception {
+    String outputOption = "--output-directory=" + directory;
+    runSuccessfully("firm", "add", "engine", "--roles=publisher", configOption, outputOption);
+    var settings =
+        GatewaySettings.create(Credentials.load(directory.resolve("engine.credentials")));
+    try (var publisher = GatewayClient.connect(settings.asPublisher(), new NoOutcomes())) {
+      publisher.submitResult(
+          ResultLabel.forTopic("Q1").withSnapshotPart(true, true), "book".getBytes(UTF_8));
+      publisher.submitResult(ResultLabel.forRecipient("acme"), "fill".getBytes(UTF_8));
+      publisher.awaitOutcomes(Polling.TIMEOUT);
+    }
+  }
+
+  private static LogTail loadLog(Path logDirectory) {
+    var tail = new LogTail(LogFiles.SEGMENT_LENGTH, () -> 0);
+    LogLoader.loadLog(new FileDisk(logDirectory), tail);
+    return tail;
   }
 
   private void assertFeedEquals(List<String> expected) throws Exception {
