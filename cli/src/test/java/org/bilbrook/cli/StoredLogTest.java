@@ -12,12 +12,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.bilbrook.audit.OrderVerifier;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayClient;
+import org.bilbrook.client.gateway.GatewayListener;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
@@ -28,6 +30,7 @@ import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.LogLoader;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogWriter;
+import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
@@ -101,11 +104,10 @@ class StoredLogTest {
 
     CommandResult addition = addReplica(RETIRED_REPLICA);
     assertTrue(addition.toString().contains("was removed"), addition::toString);
-    runSuccessfully("firm", "rotate", "acme", configOption, "--output-directory=" + directory);
     String results =
         runSuccessfully(
             "tail",
-            "--credentials=" + directory.resolve("acme.credentials"),
+            "--credentials=" + rotateCredentials("acme"),
             "--topics=Q1",
             "--from=1",
             "--to=" + Files.readAllLines(fixture.resolve(PAYLOADS_NAME)).size());
@@ -127,6 +129,32 @@ class StoredLogTest {
         OrderSender.sendOrders(
             credentials, credentials.gatewayIds().getFirst(), expected.size() + 1, ORDER_COUNT));
     assertFeedEquals(expected);
+  }
+
+  @Test
+  void servesConfirmedOutcomesOfLogWithoutEpoch() throws Exception {
+    startCluster();
+    replaceDataDirectories(FIXTURES.resolve("e8c3041-replica"));
+    startNodes();
+    List<String> payloads = Files.readAllLines(FIXTURES.resolve("e8c3041", PAYLOADS_NAME));
+    List<String> acknowledged = new CopyOnWriteArrayList<>();
+    var listener =
+        new GatewayListener() {
+          @Override
+          public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
+            acknowledged.add(payloads.get(Math.toIntExact(sequence - 1)));
+          }
+
+          @Override
+          public void onRefused(long gatewaySequence, RefusalReason reason) {}
+        };
+
+    var settings = GatewaySettings.create(Credentials.load(rotateCredentials("acme")), 0);
+    try (var client = GatewayClient.connect(settings.withOutcomesFrom(1), listener)) {
+      client.awaitOutcomes(Polling.TIMEOUT);
+    }
+
+    assertEquals(payloads.stream().filter(it -> it.startsWith("0:")).toList(), acknowledged);
   }
 
   @Test
@@ -301,6 +329,11 @@ class StoredLogTest {
     runSuccessfully(
         "firm", "add", name, configOption, "--gateways=2", "--output-directory=" + directory);
     return Credentials.load(directory.resolve(name + ".credentials"));
+  }
+
+  private Path rotateCredentials(String name) {
+    runSuccessfully("firm", "rotate", name, configOption, "--output-directory=" + directory);
+    return directory.resolve(name + ".credentials");
   }
 
   private void startNodes() throws IOException {

@@ -151,6 +151,11 @@ public final class QueuedBatchDistributor implements BatchDistributor {
     this.epoch = epoch;
   }
 
+  /** Returns the epoch that other nodes and firms see, or 0 if it is not known yet. */
+  long getEpoch() {
+    return epoch;
+  }
+
   @Override
   public void setTopicIndex(TopicStarts.Index index) {
     topicIndex = index;

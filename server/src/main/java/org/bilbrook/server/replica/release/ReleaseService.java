@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica.release;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.archive.BatchArchive;
@@ -29,9 +30,11 @@ public final class ReleaseService {
         distributor.createFetchAgent(fetchNode, archive, () -> log.getStatus().term());
     LogReader outcomeReader = log.openReader();
     context.closeOnShutdown(outcomeReader);
+    // A query names the public epoch. A log with a derived epoch has a separate one.
+    LongSupplier publicEpoch = () -> log.isEpochDerived() ? distributor.getEpoch() : log.getEpoch();
     fetchServer.setSharedTask(
         new OutcomeQueryServer(
-            outcomeQueries, outcomeReader, log::getEpoch, fetchNode::getMonotonicTimeNs));
+            outcomeQueries, outcomeReader, publicEpoch, fetchNode::getMonotonicTimeNs));
     context.startEventLoop("fetch", fetchNode.network(), IdlePolicy.BLOCKING, List.of(fetchServer));
     context.startEventLoop(
         "release",
