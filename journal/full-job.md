@@ -89,7 +89,12 @@ It acknowledged 99.79%; the rest was refused as late, mostly in four seconds tha
 | An ingress | 217 ms | All stayed live |
 | A forwarding edge | None | The other edges' stayed live. **Its own 13 fell 11 s behind, and were not live for 27 s** |
 
-Those 13 share the dead edge's host, so they took 13 copies of the feed through one downlink, which gave 443 of the 950 MB/s that they needed. The edge was ready again after 12 s, and the leader had drained it during its warm-up.
+Those 13 share the dead edge's host, so they took 13 copies of the feed through one downlink, which gave 443 of the 950 MB/s that they needed. The edge was ready again after 13 s, and the leader had drained it during its warm-up.
 
 Two edges then served five participants each, on ten other hosts, for 12 s. The edge with 6% of steal time sent 392 MB/s, and its participants were 0.1 s behind at the median and 1 s at worst. The one with 34% sent 230 MB/s,
 and its participants fell 3 to 5 s behind. The script ended that run before all recordings had arrived, so the promises were not checked.
+
+## Sixth question
+
+**Does the whole job hold, unreduced and with its faults, on 100 hosts?** That takes three runs of `full-scale.toml`, one of `full-scale-faults.toml`, a profiled run and the prototype.
+A short CPU test predicted the hosts that later fell behind, so the worst of 118 are given back first.
