@@ -92,6 +92,7 @@ final class FramePacer {
     long roundedNs = Math.ceilDiv(intervalNs, settings.slotNs()) * settings.slotNs();
     isAligned =
         settings.alignedFrames()
+            && intervalNs > settings.frameIntervalNs()
             && roundedNs
                 <= Math.min(
                     MAX_HEARTBEAT_INTERVAL_NS, MAX_ALIGNED_STRETCH * settings.frameIntervalNs());

@@ -24,10 +24,10 @@ import org.bilbrook.server.node.config.HostSize;
  *     workers. The heaviest senders are refused from half of it on
  * @param datagrams whether gateways may send frames as datagrams, which cost less than TLS. Each
  *     uses them only while they arrive as well as its stream; see journal/datagram-frames.md
- * @param alignedFrames whether all gateways send their periodic frames just after one slot
- *     boundary, which shortens the median window by 30%. Off by default, because gateways that
- *     share a saturated thread then send late, and the window grows. Turn it on if no thread runs
- *     more than a few gateways; see journal/frame-cost.md
+ * @param alignedFrames whether all gateways send their periodic frames just after one slot boundary
+ *     while the load has lengthened their interval. That shortens the window, and the leader merges
+ *     fewer batches. Off in the small-host profile, where it has not been measured and a burst has
+ *     no spare CPU; see journal/latency-tail.md
  */
 public record IngressSettings(
     long slotNs,
@@ -76,6 +76,6 @@ public record IngressSettings(
         factor * MILLISECONDS.toNanos(150),
         384L << 20,
         true,
-        false);
+        factor == 1);
   }
 }
