@@ -60,7 +60,6 @@ final class SlotCloser {
   private long peakEndNs;
   private long sharedLatenessNs;
   private int lastGatewayId = FragmentWriter.NO_GATEWAY_ID;
-  private long closeTimeNs;
   private long previousScanTimeNs;
   private long maxScanGapNs;
   private int holdingGatewayId = FragmentWriter.NO_GATEWAY_ID;
@@ -86,7 +85,7 @@ final class SlotCloser {
 
   /**
    * Returns the gateway for which the last closure waited, or {@link FragmentWriter#NO_GATEWAY_ID}
-   * if one stall of this thread took most of the time since the previous closure.
+   * if one stall of this thread took most of the time for which its first slot was open.
    */
   int getLastGatewayId() {
     return lastGatewayId;
@@ -170,10 +169,10 @@ final class SlotCloser {
     if (closableThroughNs < closedThroughNs + settings.slotNs()) {
       return false;
     }
+    long previousThroughNs = closedThroughNs;
     closedThroughNs = closableThroughNs - closableThroughNs % settings.slotNs();
-    boolean hasStalled = maxScanGapNs > (nowNs - closeTimeNs) / 2;
+    boolean hasStalled = maxScanGapNs > (nowNs - previousThroughNs) / 2;
     lastGatewayId = hasStalled ? FragmentWriter.NO_GATEWAY_ID : previousHoldingGatewayId;
-    closeTimeNs = nowNs;
     maxScanGapNs = 0;
     return true;
   }
