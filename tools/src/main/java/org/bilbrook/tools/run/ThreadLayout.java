@@ -41,6 +41,9 @@ public record ThreadLayout(
   /** Spare cores lower the utilization to this, which also leaves room for losing an ingress. */
   private static final double MIN_UTILIZATION = 0.4;
 
+  /** Workers ask even idle gateways for as many frames as they can take, if cores are spare. */
+  private static final int GATEWAYS_PER_THREAD = 100;
+
   private static final double INGRESS_FRAME_COST_NS = 10_000;
   private static final double INGRESS_ORDER_COST_NS = 20;
   private static final int PARTICIPANTS_PER_SMALL_RELAY = 8;
@@ -135,6 +138,10 @@ public record ThreadLayout(
         ingressWorkers++;
       }
     }
+    int spareCount =
+        availableCount - gatewayThreads - ingressWorkers - relayWorkers - participantThreads;
+    gatewayThreads +=
+        Math.clamp(gatewayCount / GATEWAYS_PER_THREAD - gatewayThreads, 0, Math.max(0, spareCount));
     // The checker runs after the load, unless the run is long, so its cores are normally free.
     int maxExtraCount =
         Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / CORES_PER_EXTRA_PARTICIPANT_THREAD;
