@@ -15,8 +15,11 @@ any four firms stop the market for that long and [backdate](unflagged-backdating
 **Fix.** That attempt is back, with a budget: a worker does it at most once a minute, so firms that have a worker to themselves gain no more than one ingress failure
 a minute. It reports the state to the leader, which then hands over the gateways that log on elsewhere. Nobody is told to move, so gateways that were only paused stay.
 
-**A mass reconnection is a [limit in principle](../../docs/concepts/limits.md#gateways-that-all-fall-silent).** When every client's connections were reset in the CPU simulation, 23% of the next half second's orders
+**A mass reconnection is open.** When every client's connections were reset in the CPU simulation, 23% of the next half second's orders
 were refused as `WINDOW_CLOSED`. `CpuShortageTest.reconnectionOfEveryClientClosesNoWindow` is expected to fail.
+An independent model tester rejected this as a [limit in principle](../../docs/concepts/limits.md#gateways-that-all-fall-silent): the budget for silent gateways could also serve closed connections, at no new gain for a firm.
+The simulated logons take 46 to 226 ms, which that hold would cover. It is not built. The worker must keep the windows of closed sessions, report the state before the first logon, and tell a mass reset from the firms' logoffs at the end of a day.
+`reconnectionOfEveryClientRefusesOnlyOrdersBeforeEachLogon` tests today's bound.
 
 **Test.** `FailureHandoverTest.refusesNothingWhenIngressLosesOnlyItsGateways` failed before the fix.
 

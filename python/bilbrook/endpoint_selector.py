@@ -330,8 +330,8 @@ class EndpointSelector:
             if self._has_outstanding_frames:
                 self._active.host.impaired_end_ns = now_ns
             self._frame_progress_time_ns = now_ns
-        elif now_ns - self._frame_report_time_ns > self._settings.max_lag_ns:
-            # After a pause of either side, the server may not have read its socket yet.
+        elif now_ns - self._frame_report_time_ns > self._settings.max_lag_ns // 4:
+            # A paused or saturated server reports rarely, and may not have read its socket.
             self._frame_progress_time_ns = now_ns
         elif now_ns - self._frame_progress_time_ns > self._settings.max_lag_ns:
             self.on_impaired(self._active.endpoint, now_ns)

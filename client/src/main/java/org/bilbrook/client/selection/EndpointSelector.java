@@ -153,8 +153,8 @@ public final class EndpointSelector {
         active.host.impairedEndNs = nowNs;
       }
       frameProgressTimeNs = nowNs;
-    } else if (nowNs - frameReportTimeNs > settings.maxLagNs()) {
-      // After a pause of either side, the server may not have read its socket yet.
+    } else if (nowNs - frameReportTimeNs > settings.maxLagNs() / 4) {
+      // A paused or saturated server reports rarely, and may not have read its socket.
       frameProgressTimeNs = nowNs;
     } else if (nowNs - frameProgressTimeNs > settings.maxLagNs()) {
       onImpaired(active.endpoint, nowNs);

@@ -77,7 +77,7 @@ class CpuShortageTest {
 
   /** One pass over a worker's sockets then takes longer than its silence timeout. */
   @ParameterizedTest
-  @ValueSource(doubles = {0.2})
+  @ValueSource(doubles = {0.2, 0.15})
   void saturatedIngressKeepsItsGateways(double coreCount) {
     long startNs = run.simulation.getTimeNs();
     List<SimulatedCpu> cpus =
@@ -112,6 +112,25 @@ class CpuShortageTest {
       run.runForMs(1000);
       assertEquals(Map.of(), run.countActions(), "after " + second + " s");
     }
+  }
+
+  /** The other ingress is already nearly saturated by its own gateways' frames. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failureOfIngressRefusesNothingAndEndsQuickly(boolean isSilent) {
+    long startNs = run.simulation.getTimeNs();
+    ServiceHost ingress = findFirstIngress();
+    if (isSilent) {
+      ingress.setPaused(true);
+    } else {
+      ingress.crash();
+    }
+    run.runForMs(1500);
+
+    List<OrderLedger.Entry> entries = cluster.ledger.listEntries(startNs, Long.MAX_VALUE);
+    assertResults(entries, ALL_ACKNOWLEDGED);
+    assertTrue(
+        OrderLedger.findMaxLatencyNs(entries) <= 250 * MILLISECOND_NS, run::describeTimeline);
   }
 
   @Test
@@ -278,6 +297,13 @@ class CpuShortageTest {
     assertResults(
         entries.stream().filter(it -> it.gatewayId() >= HEAVY_SENDER_COUNT).toList(),
         ALL_ACKNOWLEDGED);
+  }
+
+  private ServiceHost findFirstIngress() {
+    return cluster.services.stream()
+        .filter(it -> it.name.equals("ingress-1"))
+        .findAny()
+        .orElseThrow();
   }
 
   private void resetClientConnections() {

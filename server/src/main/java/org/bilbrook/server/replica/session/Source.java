@@ -185,7 +185,7 @@ public final class Source {
    */
   void recordLag(boolean isAvoidable, long elapsedNs, long marketTimeNs, long timeoutNs) {
     long throughNs = Math.max(0, closedThroughNs);
-    long advanceNs = sessionCount > predecessorCount ? 0 : throughNs - laggedThroughNs;
+    long advanceNs = sessionCount > predecessorCount ? 0 : Math.max(0, throughNs - laggedThroughNs);
     laggedThroughNs = throughNs;
     excludedNs = Math.max(0, excludedNs + (isAvoidable ? elapsedNs : 0) - advanceNs);
     long lagNs = marketTimeNs - throughNs;
