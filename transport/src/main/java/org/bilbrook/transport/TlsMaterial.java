@@ -109,33 +109,37 @@ public final class TlsMaterial {
 
   /** Makes later handshakes of this material and its copies use the keys of {@code other}. */
   public void replaceKeys(TlsMaterial other) {
-    keys.set(other.keys.get());
+    keys.set(other.getKeys());
   }
 
   /** Returns a copy that {@link #replaceKeys} on this material does not change. */
   public TlsMaterial copyCurrentKeys() {
-    return new TlsMaterial(new AtomicReference<>(keys.get()), claims, locator);
+    return new TlsMaterial(new AtomicReference<>(getKeys()), claims, locator);
   }
 
   /** Returns the common name of this process's certificate, or null without an identity. */
   public @Nullable String getName() {
-    Identity identity = keys.get().identity;
+    Identity identity = getKeys().identity;
     return identity == null ? null : identity.name();
   }
 
   /** Returns this process's certificate; valid only with an identity. */
   public X509Certificate getCertificate() {
-    return Objects.requireNonNull(keys.get().identity).certificate();
+    return Objects.requireNonNull(getKeys().identity).certificate();
   }
 
   /** Returns the key of {@link #getCertificate}. */
   public PrivateKey getPrivateKey() {
-    return Objects.requireNonNull(keys.get().identity).key();
+    return Objects.requireNonNull(getKeys().identity).key();
   }
 
   /** Returns the context, for servers outside this transport such as an HTTPS endpoint. */
   public SSLContext getContext() {
-    return keys.get().context;
+    return getKeys().context;
+  }
+
+  private Keys getKeys() {
+    return Objects.requireNonNull(keys.get());
   }
 
   PeerLocator getLocator() {
