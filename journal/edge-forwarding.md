@@ -64,3 +64,6 @@ only a full uplink can be measured. Both apply only with `edge_forwarding`, so t
 
 `EdgeForwardingTest` runs the real relays and clients in virtual time, with round trips of 1 to 4 ms and up to 77 edges.
 `ForwardingTreeTest` checks the trees, `SystemSimulationTest` injects random faults, and `ForwardingClusterTest` kills two of six edge processes.
+
+That test asserts no duration. In three runs of `bench` on four overloaded cores, with 1,000 orders a second, three of seven edge processes were killed together. No participant was live 1 s later,
+and all 14 were after 2 s. In one run 11 of them were briefly not live again at 3 s.

@@ -35,6 +35,8 @@ A lower priority for handshakes was not built. Workers busy-poll, so it would st
 exactly such a host. A limit for each source address belongs in the firewall in front of an ingress.
 
 A flood from one address [no longer precedes](bugs/handshake-flood-delays-logons.md) the other firms' handshakes, and [has a budget](handshake-flood.md).
+That does not cure this scenario, whose rates mostly stay within the budget's burst. With it, two runs on 32 cores had a p99 of 28 and 20 ms, and the run between them without
+the misbehaving firms 11 ms. The vCPUs waited for their host for 591 s during the three.
 
 ## The reconnect loop
 

@@ -8,7 +8,9 @@ hold-down, and never drains `relay-2`. Meanwhile a new participant would prefer 
 
 The test passed until that rule of the selector fixed [participants that stayed on a drained relay](load-limit-keeps-slow-relay.md).
 
-**Not tried.** Clients that return to a drained node have measured that the others are worse, so the placement function could readmit it.
+In a trace of 15 s, all three participants were on `relay-1` after 1 s and stayed there. It was readmitted after 7 s.
+
+**Not tried.** The leader could keep a relay's last lag once all its participants have left. That would also drain a relay whose clients left during a short pause. Clients that return to a drained node have measured that the others are worse, so the placement function could readmit it.
 That needs a rule against firms that return on purpose.
 
 **Test.** `LastingFaultsTest.drainsSlowRelayBesideOneThatHasRecovered`, an expected failure.

@@ -43,3 +43,9 @@ relays can take them. A relay with most of the participants sets the batch inter
 ## Test
 
 `EdgeExclusionTest`, and `SlowLogonTest`.
+
+## Later runs
+
+One run on 32 cores, with each participant doing its own decryption: the killed relay's participants had a delivery on time after 1.3 s, and no second had a latency p99 above 97 ms. But 80% of all
+deliveries were late, before the kill too, with a spread of 5 ms at p50 and 23 ms at p99. In `fanout.toml` the last three seconds, after the relay's restart, had a p99 of 3.2 s. A relay then still asked
+participants to return [during its warm-up](../catch-up.md#a-restarted-edge). One later run, on a noisy host and with other threads, had no second above 0.25 s; that does not isolate the change.

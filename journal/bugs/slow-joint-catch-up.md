@@ -16,7 +16,8 @@ carry 1.125 and 2 times the feed read 1.129 and 2.007 times its batches, so no t
 
 ## Fix
 
-None. It needs more capacity or faster code, not a change of logic.
+None for this case. It needs more capacity or faster code: a byte costs the relay and the client about 0.9 ns each. `catch-up.toml`, with six participant threads, gave 1.2 times the feed's rate
+in one run whose vCPUs waited for 324 s. Between real hosts without AVX-512 IFMA it was 1.0 to 1.1. [Three causes in the logic](../catch-up.md) of forwarding edges are fixed.
 
 ## Cost
 
@@ -27,4 +28,4 @@ None.
 No expected-failure test, because the simulation shows no broken promise. A participant is promised an exact replay, and to become
 live again if it reads faster than the feed, but no rate. A lag that falls by 0.13 s a second meets that. The limit is CPU time:
 virtual time does not pass while a thread computes, and a test in real time would depend on the host.
-`CatchUpTest.catchesUpTogetherWithAllSpareCapacity` covers the logic.
+`CatchUpTest.catchesUpTogetherWithAllSpareCapacity` and `EdgeCatchUpTest` cover the logic.
