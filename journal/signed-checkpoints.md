@@ -44,3 +44,13 @@ Each was found by reading the verifier as its adversary, and has a test in `Chec
 | A full recording is described as the ordering feed, which turns off two checks | The view is signed |
 
 The recording's checksum changed from CRC-32C to CRC-32, which Python's standard library has.
+
+## Review
+
+A model that had not written the code found no edit of bytes that passes, and three gaps.
+
+| Finding | Change |
+|---|---|
+| It forged a recording with the key of a removed relay, because any certificate of the CA may sign | `verify` prints the signers, and `--signers` limits them. A role in the replicas' certificates would make that the default, and is not built: it needs new certificates at the upgrade |
+| Signed ranges from before and after a restore can be joined | Python checks the continuity, and `verify` prints the epochs. The ordering feed has no hash that it can check |
+| Python yielded the ordering feed's empty payloads as if they were signed orders | It needs `includes_ordering` |

@@ -2,7 +2,7 @@
 
 import hashlib
 import struct
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from cryptography import x509
@@ -42,8 +42,13 @@ class Checkpoint:
         """`digests` are the SHA-256 of the model, if the range has one, and of each batch."""
         return bool(hashlib.sha256(b"".join(digests)).digest() == self._digest)
 
-    def is_signed_under(self, ca_certificate: bytes) -> bool:
-        """Ignores the expiry of both certificates, which a recording outlives."""
+    def is_signed_under(
+        self, ca_certificate: bytes, signers: Collection[str] | None = None
+    ) -> bool:
+        """Ignores the expiry of both certificates, which a recording outlives.
+
+        `signers`, unless None, has the accepted common names.
+        """
         certificate_offset = _FIELDS.size + self._signature_length
         try:
             signer = x509.load_der_x509_certificate(self._encoded[certificate_offset:])
@@ -56,7 +61,8 @@ class Checkpoint:
             )
         except (InvalidSignature, UnsupportedAlgorithm, ValueError, x509.InvalidVersion):
             return False
-        return True
+        names = signer.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+        return signers is None or any(name.value in set(signers) for name in names)
 
 
 def _verify_signature(certificate: x509.Certificate, signature: bytes, data: bytes) -> None:

@@ -4,12 +4,12 @@ import hashlib
 import os
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
-from bilbrook.batch import Batch, decode_batch
+from bilbrook.batch import Batch, compute_hash, decode_batch
 from bilbrook.checkpoint import Checkpoint
 from bilbrook.results import decode_attached_results
 from bilbrook.wire import ServiceError
@@ -62,39 +62,65 @@ class RecordingWriter:
         self._file.close()
 
 
-def read_recording(path: str | Path, ca_certificate: bytes) -> Iterator[Batch]:
+def read_recording(
+    path: str | Path,
+    ca_certificate: bytes,
+    *,
+    signers: Collection[str] | None = None,
+    includes_ordering: bool = False,
+) -> Iterator[Batch]:
     """Yields a recording's batches with its private results, each once its signature is verified.
 
     `ca_certificate` is the exchange's, in DER, as in `Credentials`. It raises RecordingError at the
     first batch that is edited or unsigned. Only `bilbrook verify` also recomputes the order.
+
+    `signers` names the replicas; by default any certificate of the CA may sign. A recording of the
+    ordering feed, whose orders have empty payloads, needs `includes_ordering`.
     """
     try:
-        yield from _read_signed_batches(Path(path), ca_certificate)
+        yield from _read_signed_batches(Path(path), ca_certificate, signers, includes_ordering)
     except ServiceError as error:
         raise RecordingError(f"{path} has a malformed record: {error}") from error
 
 
-def _read_signed_batches(path: Path, ca_certificate: bytes) -> Iterator[Batch]:
+def _read_signed_batches(
+    path: Path, ca_certificate: bytes, signers: Collection[str] | None, includes_ordering: bool
+) -> Iterator[Batch]:
     batch_records = (record for record in _read_records(path) if record.batch)
     other_records = (record for record in _read_records(path) if not record.batch)
     next(other_records, None)  # The description.
-    next_batch_number = None
+    previous: Batch | None = None
+    previous_hash = None
     for checkpoint in (Checkpoint(record.attachment) for record in other_records):
-        first, last, model_version, _ = checkpoint.batch_range
+        first, last, model_version, is_ordering_only = checkpoint.batch_range
         name = f"{path}: the checkpoint of batches {first} to {last}"
-        if not checkpoint.is_signed_under(ca_certificate):
-            raise RecordingError(f"{name} is not signed under ca_certificate")
-        if next_batch_number not in (None, first):
-            raise RecordingError(f"{name} does not start at batch {next_batch_number}")
+        if not checkpoint.is_signed_under(ca_certificate, signers):
+            raise RecordingError(f"{name} is not signed under ca_certificate by one of signers")
+        if is_ordering_only and not includes_ordering:
+            raise RecordingError(f"{name} is of the ordering feed, but includes_ordering is False")
         records = [record for _, record in zip(range(first, last + 1), batch_records, strict=False)]
         parts = [record.model for record in records[:1] if model_version]
         parts += [record.batch for record in records]
         if not checkpoint.signs_digests(hashlib.sha256(part).digest() for part in parts):
             raise RecordingError(f"{name} signs other bytes than the file has")
-        yield from map(_decode_record, records)
-        next_batch_number = last + 1
+        for record in records:
+            batch = _decode_record(record)
+            if previous and not _is_successor(batch, previous, previous_hash):
+                raise RecordingError(f"{name} does not continue batch {previous.batch_number}")
+            previous = batch
+            previous_hash = None if is_ordering_only else compute_hash(batch, record.batch)
+            yield batch
     if next(batch_records, None):
         raise RecordingError(f"{path}: the last batches are unsigned")
+
+
+def _is_successor(batch: Batch, previous: Batch, previous_hash: int | None) -> bool:
+    """A restore reuses the numbers of lost batches, whose checkpoints stay valid."""
+    return (
+        batch.batch_number == previous.batch_number + 1
+        and batch.first_sequence == previous.first_sequence + len(previous.records)
+        and previous_hash in (None, batch.previous_hash)
+    )
 
 
 def _decode_record(record: _FileRecord) -> Batch:

@@ -85,9 +85,8 @@ class RelayConnector:
     ) -> None:
         """`get_subscription` returns the next batch number and its previous hash, if known."""
         self.last_failure: Exception = ConnectionError("no reply")
-        self._logon = relay_session.encode_logon(
-            credentials.firm, credentials.token, True, includes_ordering
-        )
+        self._credentials = credentials
+        self._includes_ordering = includes_ordering
         self._get_subscription = get_subscription
         self._encoded_topics = encoded_topics
         # One context for each node, since it holds the TLS session to resume.
@@ -176,12 +175,16 @@ class RelayConnector:
         self._change.set()
 
     async def _run_link(self, link: _RelayLink) -> None:
-        endpoint = link.endpoint
+        endpoint, credentials = link.endpoint, self._credentials
         try:
             tls = (self._get_tls_context(endpoint.node), endpoint.node)
             link.control = await Connection.open(SCHEMA_ID, endpoint.host, endpoint.port, tls)
             link.cleanup.callback(link.control.close)
-            link.control.send(self._logon)
+            link.control.send(
+                relay_session.encode_logon(
+                    credentials.firm, credentials.token, True, self._includes_ordering
+                )
+            )
             self._process_message(link, await link.control.receive(None, VERSION))
             link.cleanup.callback(asyncio.create_task(self._run_link_timers(link)).cancel)
             while True:

@@ -56,7 +56,8 @@ async def record_feed(credentials: Credentials, path: Path, first: int, last: in
 
 
 def read_payloads(path: Path, credentials: Credentials) -> list[bytes]:
-    batches = read_recording(path, credentials.ca_certificate)
+    is_results_only = credentials.firm == "fund"
+    batches = read_recording(path, credentials.ca_certificate, includes_ordering=is_results_only)
     return [record.payload for batch in batches for record in batch.records]
 
 
@@ -104,8 +105,30 @@ def test_rejects_unsigned_batches_and_another_authority(cluster: Cluster, tmp_pa
 
     with pytest.raises(RecordingError, match="is not signed under"):
         next(read_recording(path, other_ca))
+    with pytest.raises(RecordingError, match="by one of signers"):
+        next(read_recording(path, cluster.credentials.ca_certificate, signers=["replica-9"]))
+    replicas = [name for name in cluster.process_ids if name.startswith("replica")]
+    assert next(read_recording(path, cluster.credentials.ca_certificate, signers=replicas))
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(RecordingError, match="unsigned"):
+        read_payloads(path, cluster.credentials)
+
+
+def test_reads_the_ordering_feed_only_on_request(cluster: Cluster, tmp_path: Path) -> None:
+    credentials = Credentials.load(cluster.credentials_file.with_stem("fund"))
+    run_test(record_feed(credentials, tmp_path / "recording", 1, 2))
+
+    with pytest.raises(RecordingError, match="is of the ordering feed"):
+        next(read_recording(tmp_path / "recording", credentials.ca_certificate))
+
+
+def test_rejects_signed_batches_that_do_not_continue(cluster: Cluster, tmp_path: Path) -> None:
+    path = tmp_path / "recording"
+    run_test(record_feed(cluster.credentials, path, 1, 2))
+    content = path.read_bytes()
+    path.write_bytes(content + content[20 + 32 + struct.unpack_from("<I", content, 48)[0] :])
+
+    with pytest.raises(RecordingError, match="does not continue"):
         read_payloads(path, cluster.credentials)
 
 

@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.ResultCursor;
@@ -23,6 +27,8 @@ public final class CheckpointVerifier {
    *
    * @param caCertificate under which the checkpoints were checked; empty in format version 1
    * @param unsignedBatchCount the last batches, which no checkpoint covers
+   * @param signerNames the names in the checkpoints' certificates
+   * @param firstBatchesByEpoch the first signed batch of each epoch
    */
   public record Result(
       Optional<X509Certificate> caCertificate,
@@ -30,6 +36,8 @@ public final class CheckpointVerifier {
       long checkpointCount,
       long privateResultCount,
       long unsignedBatchCount,
+      Set<String> signerNames,
+      Map<Long, Long> firstBatchesByEpoch,
       Optional<String> edit) {}
 
   private static final class EditException extends Exception {
@@ -44,6 +52,8 @@ public final class CheckpointVerifier {
   private final RecordingCursor checkpoints;
   private final StreamSection section = new StreamSection();
   private final ResultCursor results = new ResultCursor();
+  private final Set<String> signerNames = new TreeSet<>();
+  private final Map<Long, Long> firstBatchesByEpoch = new LinkedHashMap<>();
   private boolean hasBatch;
   private long modelPosition = -1;
   private long nextBatchNumber;
@@ -91,6 +101,8 @@ public final class CheckpointVerifier {
         checkpointCount,
         privateResultCount,
         unsignedBatchCount,
+        signerNames,
+        firstBatchesByEpoch,
         edit);
   }
 
@@ -124,6 +136,7 @@ public final class CheckpointVerifier {
     if (!checkpoint.hasDigest(digest.digest())) {
       throw new EditException(name + " signs other bytes than the file has");
     }
+    signerNames.add(checkpoint.getSignerName());
     checkpointCount++;
   }
 
@@ -153,6 +166,7 @@ public final class CheckpointVerifier {
       throw new EditException("the record of batch " + nextBatchNumber + " has a forged header");
     }
     digest.update(Checkpoint.digestBatch(batch));
+    firstBatchesByEpoch.putIfAbsent(batch.getEpoch(), nextBatchNumber);
     section.wrap(batch);
     for (results.wrap(batches.getAttachment()); results.next(); privateResultCount++) {
       byte[] commitment =

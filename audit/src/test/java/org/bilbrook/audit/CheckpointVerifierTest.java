@@ -19,7 +19,9 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -52,7 +54,15 @@ class CheckpointVerifierTest {
     writeRecording(15, 25, signBatches(15, 17, 11), signBatches(18, 23, 0));
 
     assertEquals(
-        new Result(Optional.of(CERTIFICATES.getCaCertificate()), false, 2, 0, 2, Optional.empty()),
+        new Result(
+            Optional.of(CERTIFICATES.getCaCertificate()),
+            false,
+            2,
+            0,
+            2,
+            Set.of("replica-1"),
+            Map.of(1L, 15L),
+            Optional.empty()),
         verifyFile());
     assertEquals(11, OrderVerifier.verifyHistory(file, 4, 1).batchCount());
   }

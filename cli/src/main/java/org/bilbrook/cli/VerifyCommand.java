@@ -57,6 +57,13 @@ final class VerifyCommand implements Callable<Integer> {
   private @Nullable Path caFile;
 
   @Option(
+      names = "--signers",
+      split = ",",
+      paramLabel = "NODE",
+      description = "The replicas that may sign a recording; default: any certificate of the CA.")
+  private List<String> acceptedSigners = new ArrayList<>();
+
+  @Option(
       names = "--show",
       split = ",",
       paramLabel = "N",
@@ -66,9 +73,9 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if ((caFile != null || !shownSequences.isEmpty()) && Files.isDirectory(source)) {
+    if ((needsProof() || !shownSequences.isEmpty()) && Files.isDirectory(source)) {
       throw new IllegalArgumentException(
-          "--ca and --show need a recording, but " + source + " is a log");
+          "--ca, --signers and --show need a recording, but " + source + " is a log");
     }
     CompletenessCheck completeness = CompletenessCheck.awaitMarker(source);
     return RetainedHistory.readHistory(() -> verifySource(completeness));
@@ -96,6 +103,11 @@ final class VerifyCommand implements Callable<Integer> {
       return 1;
     }
     if (signatures.flatMap(CheckpointVerifier.Result::edit).isPresent()) {
+      return 1;
+    }
+    if (!acceptedSigners.isEmpty()
+        && !acceptedSigners.containsAll(signatures.orElseThrow().signerNames())) {
+      System.out.println("A signer is not among --signers " + acceptedSigners + ".");
       return 1;
     }
     completeness.checkEnd(
@@ -147,6 +159,10 @@ final class VerifyCommand implements Callable<Integer> {
           result.checkpointCount(),
           result.privateResultCount(),
           result.caCertificate().get().getSubjectX500Principal());
+      System.out.println("Signed by " + String.join(", ", result.signerNames()) + ".");
+      result
+          .firstBatchesByEpoch()
+          .forEach((epoch, batch) -> System.out.printf("Epoch %d from batch %d.%n", epoch, batch));
       if (caFile == null) {
         System.out.println("The recording itself names that CA. For a proof, add --ca.");
       }
@@ -156,8 +172,12 @@ final class VerifyCommand implements Callable<Integer> {
     return result;
   }
 
+  private boolean needsProof() {
+    return caFile != null || !acceptedSigners.isEmpty();
+  }
+
   private void requireSignatures(CheckpointVerifier.Result result) throws IOException {
-    if (result.unsignedBatchCount() > 0 && (caFile != null || result.caCertificate().isPresent())) {
+    if (result.unsignedBatchCount() > 0 && (needsProof() || result.caCertificate().isPresent())) {
       throw new IOException(
           "the last %,d batches of %s are unsigned: its recorder still runs or was killed, or they were edited"
               .formatted(result.unsignedBatchCount(), source));

@@ -80,6 +80,10 @@ class SignedRecordingTest {
         new CertificateStore(cluster.getConfig()).getCertificateFile(CertificateStore.CA_NAME);
     assertOutput(0, "No difference", "verify", recording, "--ca", caFile);
 
+    assertOutput(
+        0, "Signed by replica-", "verify", recording, "--signers=replica-1,replica-2,replica-3");
+    assertOutput(1, "A signer is not among", "verify", recording, "--signers=replica-9");
+
     replaceText(recording, "BUY 5", "SEL 5");
 
     assertOutput(1, "The recording was edited: the checkpoint of batches", "verify", recording);

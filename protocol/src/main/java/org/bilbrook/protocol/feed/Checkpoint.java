@@ -124,6 +124,18 @@ public final class Checkpoint {
     return Arrays.equals(bytes, CheckpointRequest.LENGTH, SIGNED_LENGTH, digest, 0, digest.length);
   }
 
+  /** Returns the subject of the signer's certificate; valid only if {@link #isSignedUnder}. */
+  public String getSignerName() {
+    try {
+      return decodeCertificate(bytes, certificateOffset, bytes.length - certificateOffset)
+          .getSubjectX500Principal()
+          .getName()
+          .replaceFirst("^CN=", "");
+    } catch (CertificateException e) {
+      throw new FormatException("a checkpoint's certificate is malformed: " + e.getMessage());
+    }
+  }
+
   /**
    * Returns whether the holder of a certificate from {@code caCertificate} has signed this. Expiry
    * is ignored, because a recording outlives the certificates.
