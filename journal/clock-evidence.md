@@ -89,6 +89,29 @@ echo falls further, to the worker's fallback of 30 ms.
 On the scaled peak, with the one-filter estimator and seeds 31 and 32, 50 probes a second gained 0.86 and 0.78. The 80 to 115 a second that the
 controller chose gained 0.83 and 0.74. Threads stalled for most of each second, and one run at 50 flagged a good clock. Higher rates were not measured.
 
+The real worker and 40 Java clients, in virtual time, with `max_frames_per_second` lowered from 60,000 to 1,000. The replies leave out the fallback's.
+Python follows the same announced interval, and was not measured.
+
+| Orders a second of each gateway | Frames a second | Replies a second |
+|---|---|---|
+| 0 | 1,000 to 50 | 143 to 50 |
+| 20 | 1,000 to 60 | 163 to 40 |
+| 2,000 | 1,000 to 100 | 173 to 52 |
+
+We expected that fall to explain the low gain of a busy host. It does not: the filter uses one probe of each direction in 50 ms. These are gains from
+`sweep --seed 43001 --markets 4`, with the intervals of `VirtualGateway` changed:
+
+| Frames; echoes a second | `even` | `drift` | `noisy-host` | Median bound in `even`, µs |
+|---|---|---|---|---|
+| 1,000; 1,000 | 0.99 | 0.99 | 0.92 | 136 |
+| 400; 100, as at the peak | 0.99 | 0.99 | 0.92 | 143 |
+| 125; 50 | 0.98 | 0.98 | 0.90 | 157 |
+| 50; 50 | 0.98 | 0.98 | 0.88 | 157 |
+| 50; 25 | 0.98 | 0.98 | 0.85 | 173 |
+
+**The rate was left to fall.** A constant one would gain 0.01 to 0.07. But each probe is a packet, and more readings in one frame measure no further transit.
+Even 400 a second from 2,000 gateways would take seven cores or more, and it would take them while a worker is short of CPU.
+
 ## CPU for each probe
 
 Not measured, apart from the clock readings above. The ingress makes no further system call, and reads the real-time clock once for
