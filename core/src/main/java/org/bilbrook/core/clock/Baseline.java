@@ -63,6 +63,8 @@ final class Baseline {
   private static final double RECENT_GAIN = 1.0 / 8;
   private static final double LONG_RUN_GAIN = 1.0 / 64;
 
+  private final DelayGrowth delayGrowth = new DelayGrowth();
+
   // Weighted means of the filter's outputs, and of the envelope's distance from them.
   private double offsetNs;
   private double delayNs;
@@ -210,6 +212,8 @@ final class Baseline {
     if (filter.getBlockCount() > 2 * MIN_ROUTE_BLOCK_COUNT) {
       inheritedDelayNs = Double.POSITIVE_INFINITY;
     }
+    double growthNs =
+        delayGrowth.addBlock(filter.getDelayNs() + filter.getQueueingNs() - routeDelayNs);
     selectRoute(filter, commonMovementNs, symmetricOffsetNs, isBaseSteady);
     double predictedNs = slewNs;
     slewNs = measureSlewNs(filter, symmetricOffsetNs, slewNs);
@@ -230,7 +234,9 @@ final class Baseline {
             VARIANCE_FACTOR * filter.getSymmetricVariance()
                 + noiseVariance
                 + Numbers.square(3 * delayScatterNs)
-                + Numbers.square(softnessNs / 2),
+                + Numbers.square(softnessNs / 2)
+                // Without raw time, only transits can show a slew, so they keep their weight.
+                + (isBaseSteady ? Numbers.square(growthNs) : 0),
             Numbers.square(peerDeviationNs) - 2 * WANDER_VARIANCE);
     slewNoiseVariance += blockWeight * (variance - slewNoiseVariance);
     updateMeans(filter, symmetricOffsetNs, isBaseSteady);
