@@ -25,6 +25,8 @@ busy loops, to a local cluster with a `slack` of 1 ms:
 | The client's thread | 0, 0, 24 | 5 to 6 s |
 
 **What remains.** If a host stalls between an order's stamp and its frame for longer than the window, the order
-[misses that window](../client-bursts.md), and the service must refuse it. Accepting it would place a late order.
+[misses that window](../client-bursts.md), and the service must refuse it. A firm that is silent for as long and then backdates an order sends the same frames.
+An independent model tester accepted this as [a limit in principle](../../docs/concepts/limits.md#a-backdated-order-or-a-delayed-one). How much of the
+0.1 to 3.9% it explains was not traced.
 
-**Tests.** `EvictionTest`, `WindowTest.acceptsFreshOrderInFirstFrameAfterStall`, `StampSchedulerTest` and `OrderResubmitterTest`.
+**Tests.** `StalledHostTest`, `EvictionTest`, `WindowTest.acceptsFreshOrderInFirstFrameAfterStall`, `StampSchedulerTest` and `OrderResubmitterTest`.

@@ -10,7 +10,7 @@ import org.bilbrook.protocol.RefusalReason;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The bound of "A stall before the frame" in docs/concepts/limits.md. */
+/** A bound of "A backdated order or a delayed one" in docs/concepts/limits.md. */
 class StalledHostTest {
   private static final int SEED_COUNT = 8;
   private static final long MAX_EXTRA_LATENCY_NS = 8 * MILLISECOND_NS;
