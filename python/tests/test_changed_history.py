@@ -38,7 +38,7 @@ def read_delivery(
     key: Key | None = None,
     epoch: int = 6,
 ) -> Delivery:
-    session = mock.Mock(epoch=epoch, is_results_only=False)
+    session = mock.Mock(epoch=epoch, is_results_only=False, model_batch=None)
     session.locate_sequence = mock.AsyncMock(return_value=(5, from_sequence))
     session.receive_batch = mock.AsyncMock(
         side_effect=[error or (key or read_key_vector(), read_vector("feed", "Batch"))]
