@@ -187,9 +187,7 @@ public final class IngressWorker implements Agent {
       passStartNs = nowNs;
     }
     controller.recordCycleEnd(nowNs);
-    if (nowNs - drainTimeNs > MIN_LOSSY_STALL_NS
-        && nowNs - repairEndNs >= 0
-        && frames.isAnyDatagramExpected()) {
+    if (nowNs - drainTimeNs > MIN_LOSSY_STALL_NS && nowNs - repairEndNs >= 0) {
       stallStartNs = drainTimeNs;
       repairEndNs = nowNs + REPAIR_TIME_NS;
     }
