@@ -114,5 +114,13 @@ Even 400 a second from 2,000 gateways would take seven cores or more, and it wou
 
 ## CPU for each probe
 
-Not measured, apart from the clock readings above. The ingress makes no further system call, and reads the real-time clock once for
+A loop of `GatewayClockEstimator.addProbe` for 120 gateways, in thread CPU time on a busy Xeon host; three alternating runs:
+
+| Frame interval | 0.3.0, ns | Now |
+|---|---|---|
+| 1 ms | 569 to 583 | 561 to 572 |
+| 4 ms | 664 to 671 | 669 to 694 |
+| 16 ms | 1,034 to 1,045 | 1,129 to 1,161 |
+
+The filter's work is for each block, so a probe costs 9% more when there are few. The clock readings are above. The ingress makes no further system call, and reads the real-time clock once for
 each socket read. A gateway makes one further `recvmsg` for each frame.

@@ -71,4 +71,6 @@ Six corrections still exceeded their reports by over 20 µs, in 0.02% of the pro
 
 On three markets of each of 39 cases that were not used for tuning (`--seed 1001`), before those fixes, accuracy was between 0.8 points below
 the detectors' (`ingress-jump`) and 21.7 above (`common-step`). With the fixes, on three new markets of each case (`--seed 2001`), it was over a point below the detectors' in `ingress-jump` (1.7) and `ingress-jump-no-report` (1.1).
+The baseline of the published figures is commit b1f1e172, which has the named cases and still the estimator of 0.3.0, with the later zone cases copied in.
+The package has 5,800 lines, against 5,700 before and an aim of half that.
 The overloaded host still gains nothing, because the fit reads its scattered round trips as asymmetry.
