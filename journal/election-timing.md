@@ -71,3 +71,17 @@ one gap of 50 ms already raises the timeout to 200 ms. The whole `faults.toml` h
 was not repeated.
 
 On two cores, `every-fault.toml` needed the same five terms with either timeout (four runs at 150 ms, two at 200 ms).
+
+## A partitioned leader
+
+One traced run of `faults.toml` on 32 cores had an outage of 324 ms, against a target of 250. The pause in the same run cost 238 ms.
+
+| Election | The new leader accepts the workers | First outcome at a worker | Slowest gateway's outcome |
+|---|---|---|---|
+| 181 | 250 | 265 to 286 | 324 |
+
+The second step is the excess. On 10 busy CPUs a process needed 26 to 56 ms from its first election to a built `Leadership`, and 6 to 26 ms in later terms. It loaded 66 classes in the first 110 ms,
+mostly lambdas of the registry, the topology and the membership, which `LeaderWarmUp` does not reach. Nothing was changed.
+
+A replica that was cut off under 5 s earlier can win the election, and then hands the leadership on as unfit. That added a second change of leader in two of three faults that were 6 s apart.
+Its log line shows the present delays, which are 0, and not the earlier ones.

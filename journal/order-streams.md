@@ -71,3 +71,20 @@ Two traced runs of `faults.toml` on 32 cores had outages of 610 and 742 ms. Time
 Detection and logon take under 100 ms. The surviving workers, now at twice their load, ran for 30 to 70 ms at a time without a turn of their loop, and the
 ends of the holds arrived up to 280 ms after the resends. After the last hold, the backlog needed another 800 ms. By these two runs the cause is the
 workers' capacity, and no timeout. On separate hosts, where four ingresses of five remain, the outage was 293 ms.
+
+## The first kill is slow, and the second is not
+
+With [a limit on a worker's poll](bugs/collapse-under-steal-time.md), the kill in `faults.toml` still cost 641 ms. A variant then killed an ingress twice, 16 s apart, on 32 cores at the peak rate. The runs alternated.
+
+| Version | The host's CPU wait, s | First kill, ms | Second kill, ms |
+|---|---|---|---|
+| As released | 70; 58 | 537; 361 | 268; 188 |
+| Frames 10 ms apart during a handover, and connections with a backlog read in every poll | 13; 22 | 410; 311 | 154; 183 |
+
+- Detection took 66 to 94 ms. The leader accepted 200 logons in 20 to 63 ms at the first kill, and in 3 to 5 ms at the second.
+- So the likely cause is code that is not compiled yet: the warm-up has about 70 logons and no receipt, and the load generator's clients have never moved. A stack sample of a worker in a first handover had a third of its time in logons.
+- The busiest gateway ended each first hold, 50 to 185 ms after two thirds of the others.
+- The second row's two changes are **not kept**. Its hosts were quieter, so the gain is not shown, and the longer interval gained nothing in the CPU simulation.
+- That simulation has no compilation. There a crash costs 64 to 66 ms and a pause 177 to 195 ms, which `CpuShortageTest.failureOfIngressRefusesNothingAndEndsQuickly` limits to 250 ms.
+
+Next: hundreds of logons with receipts in `IngressWarmUp`, and a move in the load generator's warm-up.

@@ -60,3 +60,11 @@ Three runs of `ramp.toml` on 10 CPUs at commit 078fbb37, with order streams, the
 
 The first column includes the warm-up, and is out of about 5.7 million orders. No run had an eviction or a leader change. The aim of no drain,
 no disconnect and only `OVERLOADED` is missed.
+
+## The ramp with a limited poll
+
+[A busy worker no longer looks silent](bugs/collapse-under-steal-time.md). With the first of those changes and three gateway threads, one run refused 1.7%, under 10,000 orders of it up to 750,000 a second, and had 611 disconnects.
+The final version has no valid run: other jobs shared the CPUs in both attempts. They refused 58 and 53% with 311 and 58 disconnects, but had no suspicion, eviction, drain or leader change.
+
+On 10 CPUs the benchmark gives 600 gateways one thread, which sends 21,000 to 34,000 frames a second and falls behind from 1 million orders a second. Its orders are then refused as late, and rightly so.
+Use `--gateway-threads 3` to measure the service; the default is unchanged.
