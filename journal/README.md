@@ -132,6 +132,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [The black-box acceptance check](acceptance-check.md)
 - [Checking the commands and runbooks as an operator](operator-checks.md)
 - [The record check of 0.4.0](record-check-0.4.0.md)
+- [Upgrading real clusters to 0.4.0](upgrade-check.md)
 - [Injecting faults without distorting the run](fault-injection.md)
 - [Injecting path delays and network faults](delay-injection.md)
 - [Review of loosened tests and checks](loosened-checks.md)
