@@ -147,5 +147,6 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [The first runs on many machines](many-machines.md)
 - [Rates and shapes beyond the peak](headroom.md)
 - [The peak rate on one machine regressed](peak-regression.md)
+- [Where the latency tail comes from](latency-tail.md)
 - [What the fixes of 0.3.0 cost at the peak rate](cost-of-fixes.md)
 - [The figures of 0.1.0](figures-0.1.0.md)

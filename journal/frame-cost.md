@@ -55,7 +55,7 @@ Window p50 / p99 in ms, in the last two of 11 to 14 virtual seconds, one run eac
 | One saturated core, prototype | 2 ms | **2.6 / 4.8; 2.6 / 3.4** | 2.7 / 4.4; 3.1 / 4.5 | 2.7 / 4.9; 3.9 / 5.3 |
 
 On eight cores the worker was also 52 to 74% busy instead of 78 to 93%, because it reads a burst in few system calls. On one core the burst
-lasts most of the interval, and the gain is gone. The load generator runs 100 gateways on each thread, so `aligned_frames` is off by default.
+lasts most of the interval, and the gain is gone. The load generator runs 100 gateways on each thread, so `aligned_frames` was off by default until [real runs](latency-tail.md#aligned-frames) contradicted this.
 Accuracy with it, and a market between real hosts, were not measured.
 
 ## The probe rate under load
