@@ -31,7 +31,19 @@ because the second's only gain, edges that cannot read, does not hold while edge
 
 Labelling costs the sequencer's thread 16 to 18 ns for a result without a label, 83 to 107 ns with one of 10,000 topics, and 340 to 470 ns for one of 600
 recipients. That is thread CPU time in three loops of 2 million results of 40 bytes, with log-uniform names, on a busy AMD EPYC. For 200,000 results a second, half of them private,
-it is about 5% of that thread. The effect on the latency at the peak load is not measured. Without results, a block in the tree is 4 bytes longer, its key 20, and the feed is unchanged.
+it is about 5% of that thread. Without results, a block in the tree is 4 bytes longer, its key 20, and the feed is unchanged.
+
+## Results beside the peak load
+
+The target was a p99 at most 20% higher with 200,000 results a second. It is missed by a factor of ten or more: 396, 364 and 273 ms, against 179, 28 and 21 ms
+in alternating runs on 32 vCPUs. The vCPUs waited 39, 0.4 and 11 s with results, and 108, 1.4 and 0.4 s without. Under 0.001% of the orders were refused with results.
+
+The window stage has nearly all of it, while merge, commit and release each stay under 15 ms at p99. The publisher's rate fell to about 100,000 a second for seconds at a time, and then caught up.
+We did not find why. Two guesses are untested: the publisher, an unpinned JVM, takes CPU from the load threads of a host that already uses 28.6 cores; or its ingress worker falls behind.
+
+`bench` does not know this publisher, so it counted 6.5 to 6.6 million `duplicated` records, about the number of results. It also counted 21 to 24 `gap` violations in each run.
+The checker reports one for each participant that ends before the last recorded batch, and the publisher continues after the load, which would explain them. That is not confirmed,
+because the reports' messages were not kept. A publisher in the scenario file would settle both questions.
 
 ## Proving that nothing is missing
 

@@ -33,4 +33,6 @@ Five runs each, to the first line. The host was less busy than above, and the fi
 C1 alone was rejected, because only C2 uses the AES instructions, and `tail` may follow a busy feed for days. Without the warm-up, a snapshot of 64 MiB
 is printed in 2.1 to 2.4 s. The full feed from the same position, with the warm-up, takes 2.8 to 3.1 s.
 
+On an idle cluster with 32 vCPUs, the whole command takes 0.78 to 0.86 s in five runs.
+
 The time to the live end still grows with the batches since the snapshot, which the relay reads one by one.
