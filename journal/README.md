@@ -95,6 +95,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Failure reactions that sustain an overload](overload-feedback.md)
 - [The order path between hosts](order-path-between-hosts.md)
 - [The full job](full-job.md)
+- [Figures of 0.2.0 and 0.3.0](figures-0.3.0.md)
 - [Where the full job's time goes](time-budget.md)
 - [Which timeouts can go](timeout-removal.md)
 

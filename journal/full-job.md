@@ -98,3 +98,13 @@ and its participants fell 3 to 5 s behind. The script ended that run before all 
 
 **Does the whole job hold, unreduced and with its faults, on 100 hosts?** That takes three runs of `full-scale.toml`, one of `full-scale-faults.toml`, a profiled run and the prototype.
 A short CPU test predicted the hosts that later fell behind, so the worst of 118 are given back first.
+
+Commit 2092dd53 ran them in 18 minutes; [the manual](../docs/reference/performance.md#between-machines) has the figures. That commit had two small changes of the ingress that were reverted afterwards, because they were not timed.
+Steal time rose during the runs, so the screening held only for the first.
+
+- **The answer is no.** The reduced run acknowledged 99.999%, and 85 of 86 edges stayed within 1 s. In the first unreduced run, the five edges that fell further behind had 34 to 60% of steal time.
+- **A slow leader is the worst case.** In two runs its host lost 25 to 55% for some seconds, and [the goodput fell far below its capacity](bugs/slow-leader-loses-goodput.md).
+- **The restarted edge's participants** were live 14 s after the kill, from 27 s before they returned at once. These hosts were faster too.
+- The gain over raw stamps was 0, because the tunnels' uneven delays exceed the clocks' errors. One run flagged 16 good clocks during a stall.
+
+55 hosts and 2,000 participants were not tried, since 100 hosts do not hold.

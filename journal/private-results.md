@@ -42,8 +42,8 @@ The window stage has nearly all of it, while merge, commit and release each stay
 We did not find why. Two guesses are untested: the publisher, an unpinned JVM, takes CPU from the load threads of a host that already uses 28.6 cores; or its ingress worker falls behind.
 
 `bench` does not know this publisher, so it counted 6.5 to 6.6 million `duplicated` records, about the number of results. It also counted 21 to 24 `gap` violations in each run.
-The checker reports one for each participant that ends before the last recorded batch, and the publisher continues after the load, which would explain them. That is not confirmed,
-because the reports' messages were not kept. A publisher in the scenario file would settle both questions.
+The checker reports one for each participant that ends before the last recorded batch, and the publisher continues after the load. Those reports' messages were not kept, so two smaller runs checked it.
+With a publisher that outlived the run, four participants lacked only the last 617 records. With one that stopped first, there was no `gap`. A publisher in the scenario file would avoid both counts.
 
 ## Proving that nothing is missing
 

@@ -57,3 +57,37 @@ Each row below is a host's 8 cores, in percent. The kernel's counters give steal
 - **The order path: one thread, and waiting for others.** The leader's sequencer thread computes for two thirds of a core, although its host is a quarter idle. The window also waits for the longest stall among ten hosts.
 
 **Chosen from it:** [less work for the sequencer thread](merge-layout.md#on-hosts-with-steal-time) and [a catch-up that spares the replicas](catch-up.md).
+
+## Second table
+
+Commit 2092dd53, with those changes and aligned frames; again 20 s under the profiler. **The hosts differ:** these were the best 100 of 118, with 86 edges, all polling, so the difference is not the changes' gain.
+99.999% of the orders were acknowledged. The prototype reached half of these edges in 9 / 28 ms, 90% in 16 / 86 ms, and the last in 518 ms at the median.
+
+| An order's true time until | p50 / p99 | Times the limit, p50 |
+|---|---|---|
+| Its acknowledgement | 59 / 172 | 4 |
+| 90% of the participants have it | 58 / 168 | 4 |
+| The last has it | 390 / 1,080 | 26 |
+
+| Phase | Half of the hosts | 90% | The last |
+|---|---|---|---|
+| Window | Not measured | Not measured | 14 / 71 |
+| Merge | | | 0.7 / 2.7 |
+| Commit | | | 12 / 109 |
+| Commit until the release time | | | 20 / 27 |
+| Release time until the delivery | 0.4 / 67 | 5.2 / 74 | 343 / 1,040 |
+
+| Hosts | Computing | Network | Disk | Polling | Other kernel time | Steal | Idle |
+|---|---|---|---|---|---|---|---|
+| Gateways, 5 | 11 | 9 | 0 | 22 | 5 | 8 | 46 |
+| Ingresses, 5 | 10 | 9 | 0 | 16 | 8 | 6 | 51 |
+| Leader | 25 | 12 | 2 | 16 | 14 | 3 | 27 |
+| Followers, 2 | 12 | 8 | 2 | 10 | 12 | 5 | 51 |
+| The fastest 90% of the edges, 77 | 22 | 11 | 0 | 35 | 10 | 5 | 18 |
+| The other edges, 9 | 18 | 12 | 0 | 10 | 5 | 37 | 17 |
+
+## What stands in the way
+
+- **The tail is slow hosts.** The last edges lose 37% of their CPU time, against 5% for the rest, and the bare prototype's last edge is as late. Their participants share the host, so that work cannot move. Only fewer participants on an edge, or dedicated hosts, help.
+- **Up to 90%, the hosts mostly wait.** The 20 ms between commit and release are the schedule's wait for slow edges, and the window waits for the longest stall among ten hosts.
+- **The leader has no slack.** One thread takes about 300 ns an order, so a third of steal time saturates it, and [it then does worse than its share](bugs/slow-leader-loses-goodput.md).

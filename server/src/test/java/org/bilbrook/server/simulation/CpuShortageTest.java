@@ -196,6 +196,23 @@ class CpuShortageTest {
     assertTrue(latencyNs <= 500 * MILLISECOND_NS, run::describeTimeline);
   }
 
+  /** The replicas can then commit only a part of the normal load. */
+  @Test
+  @ExpectedFailure("journal/bugs/slow-leader-loses-goodput.md")
+  void lossOfReplicaCpuIsAnsweredQuickly() {
+    cluster.replicas.forEach(host -> run.cpusByMachine.get(host.name).setCoreCount(0.04));
+    run.runForMs(2000);
+    long startNs = run.simulation.getTimeNs();
+    run.runForMs(4000);
+    long endNs = run.simulation.getTimeNs();
+    cluster.replicas.forEach(
+        host -> run.cpusByMachine.get(host.name).setCoreCount(LoadedRun.CORE_COUNT));
+    assertRecovery();
+
+    long latencyNs = OrderLedger.findMaxLatencyNs(cluster.ledger.listEntries(startNs, endNs));
+    assertTrue(latencyNs <= 500 * MILLISECOND_NS, run::describeTimeline);
+  }
+
   @Test
   void recoversFromRestartOfEveryReplica() {
     limitReplicaCpu();
