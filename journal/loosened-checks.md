@@ -109,3 +109,15 @@ Another independent model reviewer examined `08bca93c`, and every line that was 
 |---|---|---|
 | The simulation ignored the late mark of any delivery that exceeds its socket buffer (`08bca93c`) | Rejected, and replaced | The reason is sound: a client [marks a punctual delivery that it cannot prove](simulation-first-late-mark.md). But in a third of the seeds, the exemption covered every batch of over 835 bytes, however late, and also in the wait for recovery. It now requires a live delivery within `spread_target` of its release time. All 360 runs pass with that. It hid no defect: the 30 seeds with default settings also pass without any exemption |
 | `LostSegmentTest` expects readiness only after `log accept-loss` (`8fcf27ad`) | Accepted | The old form was an expected failure that required readiness without an operator, which would hide a loss. The new one also requires that replicas stay not ready before the command, and that the older segment is kept |
+| `FeedClusterTest.resultsFeedIsNeitherRecordedNorVerified` was deleted | Accepted | Such a firm can now record. `SignedRecordingTest` requires that, and that it gets no order payload |
+| A selector vector reports a server's progress every 60 ms (`270c490c`) | Accepted | Its expected actions are unchanged, and a new vector has the opposite case. `LastingFaultsTest.gatewaysLeaveIngressThatReceivesNoFrames` covers the real rate of reports |
+| Eight other cases lost `@ExpectedFailure` | Accepted | Their assertions are unchanged. That of a delayed relay link now runs with five delays, and the random delays start at 1 ms, not 12 |
+| New lengths of `ServerStatus`, new fields of results, and the stored log of 0.4.0 | Accepted | They follow the formats, and are as exact as before |
+
+It also judged three arguments for [limits in principle](../docs/concepts/limits.md).
+
+| Case | Verdict |
+|---|---|
+| A host stalls between a stamp and its frame | Accepted. Both executions send the same frames, and the bound is tested on both sides of `max_window` |
+| An ingress crashes in a long outage | Accepted. It leaves no witness of the orders' arrival |
+| All of a worker's gateways reconnect at once | Rejected, so it stays a known issue. The budget that covers their silence could cover closed connections too, and would give a firm no further gain |
