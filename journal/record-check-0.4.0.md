@@ -76,3 +76,52 @@ One further run of the consensus ended early through an error in the fault drive
 
 A start from a quiet topic's snapshot reads every later batch: it took 2.5 s behind 64 MiB of other results, including the start of the JVM.
 The same model fixed the thresholds and seeds for [the calibration bug](calibration.md#the-draws), and read the use of keys and nonces in [session tags](session-tags.md).
+
+## The third check
+
+A third model, which wrote no product code, extended the first recorder and checker to 83 rules, and followed the last changes of 0.4.0.
+Its clients were the Java library, `submit`, `tail` and Python. One violation of each rule was planted in a real record, and all 83 were reported.
+Four plants were missed at first: one record lacked the period that its rule judges, and three plants were wrong.
+
+### The final runs
+
+Both ran on **b81ccac7**, after the code freeze, with the small-host settings, and passed every rule that they exercised.
+
+| | Three replicas | Five replicas |
+|---|---|---|
+| Submissions; acknowledgements | 339,666; 160,276 | 314,667; 197,430 |
+| Deliveries; private results | 360,643; 7,179 | 362,468; 7,823 |
+| Refused as `OVERLOADED` | 75,634 | 104,728 |
+| Old; empty disks | 1; 3 | 3; 1 |
+| Largest spread of on-time deliveries | 1.82 ms | 1.82 ms |
+| Only in this run | A forced recovery, and 268 signed checkpoints | A kill of every node |
+
+Each also had kills, pauses, a partition, a replaced replica, an overload, a majority with blocked writes, and an ingress that crashed in a long outage.
+The forced recovery kept a lagging disk on purpose. It lost 2,393 acknowledged orders and results, all above the `kept_sequence` that it reported.
+
+### All runs
+
+Sixteen runs recorded 6,230,395 submissions. **Outside a forced recovery or restore, no order was lost, moved, duplicated or inverted beyond its bounds.
+No feed differed, and no private result leaked or was missing.**
+
+| Subject | Faults | Result |
+|---|---|---|
+| Loss of disks | Three forced recoveries and one restore, under load | `kept_sequence` was exact, and no client of the old epoch continued in a lost history |
+| Membership | Thirteen replaced nodes, growth to five replicas and a return to three, among random faults | No violation |
+| Catch-up of edges | Five forwarding edges with spools of 64 MiB | No violation |
+| [Logged retention](logged-retention.md) | Every disk replaced while the export failed, unequal limits, and a segment damaged on every replica | No segment was deleted before its export. `log accept-loss` was refused while a replica was down or a copy was intact |
+| Rolling upgrade | Nodes restarted on either of two builds, and the leader lost its disk during `upgrade finalize` | No violation |
+| [Signed recordings](signed-checkpoints.md) | Random faults | The checker's own code verified 3,783 checkpoints. The ordering feed had no payload or seed |
+
+Three of the sixteen failed through errors of the fault driver: a wrong argument, damage to a segment that was still unwritten, and the earlier release's command after an upgrade.
+A seventeenth ended early through another, and was not checked.
+
+| Finding | Now |
+|---|---|
+| A recording that was edited, and signed again with a removed relay's key, passed `verify --ca` | `verify` names the signers, and rejects it with `--signers`. Without that option it still exits with 0, because a certificate has no role |
+| By reading: ranges of two epochs could be joined, and Python did not report that a recording lacks the orders' payloads | `verify` prints the epochs. Python checks continuity, and needs `includes_ordering` |
+| A right clock with a true report was flagged for 2.7 s after its first logon, in one run | [A cause with that symptom](bugs/growing-delay-flags-good-clocks.md) is fixed. The run's probes were not recorded |
+| In overloads, 16,305 and 392 orders of honest clocks were refused as `CLOCK_OUT_OF_RANGE`, light senders' too | Open. The refusal is explicit and fits the 1 s limit of a bound, but its reason misleads |
+
+All processes shared four cores, at 1,200 to 4,000 orders a second outside the overloads. Most deliveries were marked late, and a recovery took up to 49 s,
+so this check says nothing about latency or the share of refusals. Kills were SIGKILL, not power loss, and the load made no exact ties.
