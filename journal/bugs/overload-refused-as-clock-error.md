@@ -1,8 +1,12 @@
-# An overload's refusals can name the clock
+# An overload's refusals named the clock
 
-**Open.** Found by an independent model tester: in two overloads on four saturated cores, 16,305 orders of honest clocks were refused as `CLOCK_OUT_OF_RANGE`, beside 263,011 as `OVERLOADED`.
+**Fixed in simulation.** Found by an independent model tester: in two overloads on four saturated cores, 16,305 orders of honest clocks were refused as `CLOCK_OUT_OF_RANGE`, beside 263,011 as `OVERLOADED`.
 A run of `ramp.toml` on CPUs that other jobs shared had 193,899.
 
-**Likely cause.** A worker that reads its frames a second late sees as long a round trip, so the order's bound exceeds the limit of 1 s. The refusal is right, but its reason tells the firm that its clock is wrong.
+**Cause.** A worker that reads a probe over a second late sees as long a round trip, so the order's bound exceeds the limit of 1 s. The refusal is right, but its reason told the firm that its clock was wrong.
+`ReadDelayTest` reproduces it by pausing a worker for 1.2 to 2.5 s before a session's first frame.
 
-**Not tried.** `OrderAdmission` could give `OVERLOADED` while the worker's own read delay explains the bound.
+**Fix.** `ClockRangeCheck` keeps the read delay of the last two probes, which is the time since the worker last drained its sockets. If the bound less that delay is within the limit, the reason is `OVERLOADED`.
+That also holds for refusals that are deferred until market time is verified. A clock beyond `max_window` still gets `CLOCK_OUT_OF_RANGE`. No decision to accept an order changed.
+
+**Not checked.** The real overloads were not repeated, so this may not be their only cause. The read delay omits a frame's wait in the gateway's own buffers.

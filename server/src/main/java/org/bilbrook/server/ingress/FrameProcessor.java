@@ -178,7 +178,12 @@ final class FrameProcessor {
               || leadNs > maxWindowNs
               || (session.estimator.getBoundNs() >= BoundLimits.MAX_INGRESS_BOUND_NS
                   && !session.handover.isResending());
-      session.rangeCheck.recordProbe(isOutOfRange, marketTimeNs, marketClock);
+      session.rangeCheck.recordReadDelay(receiveTimeNs - drainTimeNs);
+      boolean isDueToReadDelay =
+          !session.estimator.getStatus().isBeyondWindow()
+              && leadNs <= maxWindowNs
+              && session.rangeCheck.isWithinLimitWithoutReadDelay(session.estimator.getBoundNs());
+      session.rangeCheck.recordProbe(isOutOfRange, isDueToReadDelay, marketTimeNs, marketClock);
     }
     if (frame.orderCount > 0) {
       admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs);

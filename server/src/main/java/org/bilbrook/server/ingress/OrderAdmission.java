@@ -197,7 +197,13 @@ final class OrderAdmission {
     int count = session.deferredRefusalCount;
     session.deferredRefusalCount = 0;
     session.nextGatewaySequence -= count;
-    refuseOrders(session, count, session.deferredRefusalReason);
+    RefusalReason reason = session.deferredRefusalReason;
+    refuseOrders(
+        session,
+        count,
+        reason == RefusalReason.CLOCK_OUT_OF_RANGE
+            ? session.rangeCheck.getRefusalReason()
+            : reason);
   }
 
   private @Nullable RefusalReason findRefusalReason(DirectBuffer records, int offset) {
@@ -299,6 +305,7 @@ final class OrderAdmission {
           session,
           count,
           session.handover.isResending()
+                  || session.rangeCheck.isWithinLimitWithoutReadDelay(boundNs)
               ? RefusalReason.OVERLOADED
               : RefusalReason.CLOCK_OUT_OF_RANGE);
       return;

@@ -106,6 +106,10 @@ final class OrderEntryFixture {
 
   /** The worker gets its share of the limits of a node with {@code nodeWorkerCount} workers. */
   void startWorker(int index, int nodeWorkerCount) {
+    startWorker(index, nodeWorkerCount, marketClock);
+  }
+
+  void startWorker(int index, int nodeWorkerCount, MarketClock workerClock) {
     workerNetworks[index] = simulation.createNetwork("ingress" + index);
     var config =
         new IngressConfig(
@@ -116,7 +120,7 @@ final class OrderEntryFixture {
             REPLICAS.stream().map(it -> new IngressConfig.Replica(it, Security.PLAIN)).toList(),
             settings,
             ClockSettings.DEFAULTS,
-            marketClock,
+            workerClock,
             () -> registry,
             simulation.getRandom());
     workers[index] = new IngressWorker(config, workerNetworks[index]);
