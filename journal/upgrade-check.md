@@ -29,6 +29,8 @@ A model wrote and ran it, on a shared machine.
 | 0.2.0 | One of three is suspended | Holds |
 | 0.1.0 | All replicas run | [No stored outcome was served](bugs/no-stored-outcomes-after-first-release.md). Holds after the fix |
 
+The runs from 0.1.0, and from 0.2.0 and 0.3.0 with a suspended replica, also held on the frozen code, b81ccac7. The first two runs from 0.3.0 preceded the script's second upgrade.
+
 No metric or key of `status --json` of 0.2.0 or 0.3.0 has disappeared. A comparison of the packaging showed that the steps omitted the new systemd unit, without which a
 replica cannot store its fence. The script does not use systemd.
 
@@ -45,6 +47,9 @@ The bugs that 0.3.0 fixed each have a script on real processes, outside the proj
 | Five with their own gateway client | Version 3 of the protocol | Hold. One first made another firm wait 5.5 s, against a limit of 3 s, beside three other clusters on eight CPUs. With less load and a later build it was 1.0 s, and 0.5 s without its trigger |
 | Malformed feed messages | Version 4. A longer block and `Locate` of -1 are now valid, so it sends over 1 MiB and -2 | Each gets a `Reject` |
 | The status of a lagging follower | It searches for any advice to restore, since the old text is gone | None |
+
+The other scripts hold, most of them on f09cbeb2, with two exceptions. One that repeats 60 restarts was stopped after nine minutes without a failure, and one only
+reports that its alert has another form.
 
 ## The model of the recovery gate
 
