@@ -21,7 +21,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "bilbrook",
     description = "Fair sequencing and simultaneous release for an exchange.",
-    version = "bilbrook 0.4.0",
+    version = "bilbrook 0.5.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class BilbrookCommand {

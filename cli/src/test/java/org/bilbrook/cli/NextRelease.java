@@ -15,7 +15,7 @@ import javax.tools.ToolProvider;
 
 /**
  * Compiles the sources of a node with the changes that docs/reference/formats.md permits to the
- * next release. It supports format level 2, at which the stored topology has a new version. At any
+ * next release. It supports format level 3, at which the stored topology has a new version. At any
  * level, every message between nodes and to participants has a longer block, and a status has a
  * further key.
  */
@@ -65,7 +65,7 @@ final class NextRelease {
   }
 
   private void editSources() {
-    replaceText("protocol/FormatLevels", "new FormatLevels(1, 1)", "new FormatLevels(1, 2)");
+    replaceText("protocol/FormatLevels", "new FormatLevels(1, 2)", "new FormatLevels(1, 3)");
     replaceText(
         "protocol/MessageSchema",
         "RegistryDocumentDecoder.SCHEMA_VERSION",
@@ -74,7 +74,7 @@ final class NextRelease {
         "topology/TopologyCodec",
         "return Arrays.copyOf(",
         "new MessageHeaderEncoder().wrap(buffer, 0)"
-            + ".version(TopologyDocumentEncoder.SCHEMA_VERSION + topology.formatLevel() - 1);"
+            + ".version(TopologyDocumentEncoder.SCHEMA_VERSION + topology.formatLevel() - 2);"
             + " return Arrays.copyOf(");
     replaceText(
         "log/LogStatus",

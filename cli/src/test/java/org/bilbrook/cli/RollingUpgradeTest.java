@@ -57,7 +57,7 @@ class RollingUpgradeTest {
     List<Credentials> firms =
         cluster.addFirms(
             List.of(FirmSpec.createGateway("trader"), FirmSpec.createParticipant("reader")));
-    assertOutput(0, "level is 1, and no node supports a higher one", "status");
+    assertOutput(0, "level is 2, and no node supports a higher one", "status");
 
     try (var feed = new FeedRecorder(firms.getLast());
         var sender = new OrderSender(firms.getFirst(), 0)) {
@@ -67,8 +67,8 @@ class RollingUpgradeTest {
       }
       transferLeadership("replica-2", sender);
       transferLeadership("replica-1", sender);
-      assertOutput(1, "without format level 2: replica-2, replica-3, ingress-2, relay-2", "status");
-      assertOutput(2, "the format level stays 1", "finalize");
+      assertOutput(1, "without format level 3: replica-2, replica-3, ingress-2, relay-2", "status");
+      assertOutput(2, "the format level stays 2", "finalize");
 
       // This build still reads all that the next one has stored as the leader.
       downgradeNode("replica-1");
@@ -84,12 +84,12 @@ class RollingUpgradeTest {
       assertOutput(2, "not connected to the leader: replica-1", "finalize");
       upgradeNode("replica-1", sender);
 
-      assertOutput(0, "raises it to 2", "status");
-      assertOutput(0, "The format level is 2.", "finalize");
-      assertOutput(0, "The format level is 2.", "finalize");
+      assertOutput(0, "raises it to 3", "status");
+      assertOutput(0, "The format level is 3.", "finalize");
+      assertOutput(0, "The format level is 3.", "finalize");
       transferLeadership("replica-1", sender);
       transferLeadership("replica-2", sender);
-      assertOutput(0, "level is 2, and no node supports a higher one", "status");
+      assertOutput(0, "level is 3, and no node supports a higher one", "status");
 
       assertDowngradeRefused("ingress-1", sender);
       assertDowngradeRefused("replica-3", sender);
@@ -132,7 +132,7 @@ class RollingUpgradeTest {
     Polling.waitUntil(name + " exits", () -> !node.isAlive());
     String reason = node.describeExit();
     assertTrue(
-        reason.contains("format level 2, but this release supports 1")
+        reason.contains("format level 3, but this release supports 1 to 2")
             || reason.contains("but this release reads versions 1 to"),
         reason);
     upgradeNode(name, sender);

@@ -9,7 +9,7 @@ public record FormatLevels(int oldest, int newest) {
   public static final int INITIAL_LEVEL = 1;
 
   /** Those of this release. */
-  public static final FormatLevels SUPPORTED = new FormatLevels(1, 1);
+  public static final FormatLevels SUPPORTED = new FormatLevels(1, 2);
 
   public boolean hasLevel(int level) {
     return level >= oldest && level <= newest;

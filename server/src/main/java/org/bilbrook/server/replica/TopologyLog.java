@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.bilbrook.protocol.FormatLevels;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.LiveTopology;
@@ -95,6 +96,10 @@ final class TopologyLog {
     }
     try {
       Topology updated = change.update().apply(proposedTopology);
+      if (proposedTopology.version() == 0) {
+        // The log is new, or its upgrade needed a full stop, so no node runs an earlier release.
+        updated = updated.withFormatLevel(FormatLevels.SUPPORTED.newest());
+      }
       if (proposedTopology.version() == 0 || !updated.equals(proposedTopology)) {
         proposedTopology = updated.withVersion(proposedTopology.version() + 1);
       }

@@ -1,0 +1,21 @@
+package org.bilbrook.protocol;
+
+/**
+ * Each change that an earlier release cannot read or recompute, with the first format level at
+ * which a node may write it. A reader accepts it at every level. See docs/reference/formats.md.
+ */
+public enum FormatChange {
+  /** The log records which replicas export, so that retention waits for an absent one. */
+  LOGGED_EXPORT(2);
+
+  private final int firstLevel;
+
+  FormatChange(int firstLevel) {
+    this.firstLevel = firstLevel;
+  }
+
+  /** Returns whether a node may write this change while the logged level is {@code formatLevel}. */
+  public boolean isEnabledAt(int formatLevel) {
+    return formatLevel >= firstLevel;
+  }
+}
