@@ -77,7 +77,7 @@ final class MemberManager {
   }
 
   void addMember(String name, NodeRole role, MemberOptions options) throws IOException {
-    NodeConfig node = options.createNode(name, role, null, topology, file);
+    NodeConfig node = options.createNode(name, role, "", topology, file);
     ClusterConfig edited = loadFile().addNode(node).cluster();
     checkListedEntry(node);
     changes.addMember(topology, node);
@@ -87,7 +87,7 @@ final class MemberManager {
       waitUntil(ADDITION_TIMEOUT, () -> ReplicaRequests.pollAddition(client, name));
     }
     loadFile().addNode(node).writeFile();
-    printStartInstructions(edited.getNode(name));
+    printStartInstructions(edited, name);
   }
 
   void removeMember(String name, RemovalOptions removal) throws IOException {
@@ -135,7 +135,7 @@ final class MemberManager {
     Member old = topology.findMember(oldName);
     boolean isRepeated = topology.removedNames().contains(oldName);
     NodeRole role = MemberChanges.getMember(topology, isRepeated ? newName : oldName).role();
-    NodeConfig node = options.createNode(newName, role, old, topology, file);
+    NodeConfig node = options.createNode(newName, role, oldName, topology, file);
     changes.exchangeMember(topology, oldName, node);
     ClusterConfig edited = loadFile().replaceNode(oldName, node).cluster();
     if (old != null && !removal.isForced && fetchStatus(old) != null) {
@@ -145,7 +145,7 @@ final class MemberManager {
     leader.exchangeMember(oldName, node);
     loadFile().replaceNode(oldName, node).writeFile();
     System.out.println("Removed " + oldName + ". Disable its service, and delete its key.");
-    printStartInstructions(edited.getNode(newName));
+    printStartInstructions(edited, newName);
   }
 
   private void removeReplica(Member replica, String successorName, Duration timeout)
@@ -239,11 +239,18 @@ final class MemberManager {
     }
   }
 
-  private void printStartInstructions(NodeConfig node) {
+  private void printStartInstructions(ClusterConfig edited, String name) {
+    NodeConfig node = edited.getNode(name);
     System.out.printf(
-        "Added %1$s %2$s at %3$s:%4$d.%nCopy %5$s and certificates/{ca.pem,%2$s.pem,%2$s.key} to"
-            + " its host, and run there:%n  bilbrook node --name %2$s%n",
-        node.role(), node.name(), node.host(), node.ports().basePort(), file.getFile());
+        "Added %1$s %2$s at %3$s:%4$d, with data_directory %6$s.%nCopy %5$s and"
+            + " certificates/{ca.pem,%2$s.pem,%2$s.key} to its host, and run there:%n  bilbrook"
+            + " node --name %2$s%n",
+        node.role(),
+        node.name(),
+        node.host(),
+        node.ports().basePort(),
+        file.getFile(),
+        edited.getUnresolvedDataDirectory(node));
   }
 
   private static void waitUntil(Duration timeout, Condition condition) throws IOException {

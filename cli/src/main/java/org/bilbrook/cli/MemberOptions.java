@@ -11,6 +11,7 @@ import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.Topology;
+import org.bilbrook.server.setup.HostDefaults;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -55,18 +56,15 @@ final class MemberOptions {
    * Returns the entry of the node {@code name}. A repeated command takes its defaults from the
    * member or the file's entry with that name.
    *
-   * @param predecessor supplies the defaults if not null
+   * @param predecessorName names the node that supplies the defaults; empty for none
    */
   NodeConfig createNode(
-      String name,
-      NodeRole role,
-      @Nullable Member predecessor,
-      Topology topology,
-      ClusterConfig file) {
+      String name, NodeRole role, String predecessorName, Topology topology, ClusterConfig file) {
     if (!NodeConfig.isValidName(name)) {
       throw new IllegalArgumentException(
           "expected a name of up to 63 letters, digits, '.', '_' or '-', but got " + name);
     }
+    Member predecessor = topology.findMember(predecessorName);
     Member member = topology.findMember(name);
     NodeConfig present = member == null ? file.findNode(name) : member.toConfig(file);
     String newHost = host == null && present != null ? present.host() : host;
@@ -75,7 +73,7 @@ final class MemberOptions {
     }
     List<NodeConfig> hostNodes =
         Stream.concat(topology.applyTo(file).getNodes().stream(), file.getNodes().stream())
-            .filter(node -> node.host().equals(newHost))
+            .filter(it -> it.host().equals(newHost))
             .toList();
     String defaultZone =
         present != null
@@ -93,17 +91,19 @@ final class MemberOptions {
     int defaultPort = present != null ? present.ports().basePort() : findFreePort(hostNodes);
     String defaultPublicHost =
         present != null && present.host().equals(newHost) ? present.publicHost() : newHost;
-    return new NodeConfig(
-            name,
-            role,
-            newHost,
-            newHost,
-            new NodePorts(Objects.requireNonNullElse(basePort, defaultPort)),
-            newZone,
-            Objects.requireNonNullElse(threadCount, template.threadCount()),
-            Objects.requireNonNullElse(parents, template.parents()),
-            Path.of("data", name))
-        .withPublicHost(Objects.requireNonNullElse(publicHost, defaultPublicHost));
+    NodeConfig node =
+        new NodeConfig(
+                name,
+                role,
+                newHost,
+                newHost,
+                new NodePorts(Objects.requireNonNullElse(basePort, defaultPort)),
+                newZone,
+                Objects.requireNonNullElse(threadCount, template.threadCount()),
+                Objects.requireNonNullElse(parents, template.parents()),
+                Path.of(name))
+            .withPublicHost(Objects.requireNonNullElse(publicHost, defaultPublicHost));
+    return HostDefaults.applyDefaults(node, file.findNode(predecessorName), file);
   }
 
   private static Member selectPeer(Topology topology, NodeRole role, String zone) {

@@ -81,17 +81,24 @@ class MemberCommandTest {
   @Test
   void completesInterruptedCommandsAndRefusesUnsafeOnes() throws Exception {
     startCluster(LocalTopology.createDefault());
-    String original = Files.readString(file);
+    String original = Files.readString(file).replace("\"data/", "\"../cluster/data/");
+    Files.writeString(file, original);
     assertRefusal("last active ingress", "remove", "ingress-1", "--force");
     assertRefusal("is not a member", "remove", "absent");
     assertRefusal("--host is required", "add", "second", "--role=ingress");
     assertRefusal("expected a name", "add", "../second", "--role=ingress", "--host=127.0.0.1");
-    assertRefusal("is reserved", "add", "admin", "--role=ingress", "--host=127.0.0.1");
+    String receiptKey = Files.readString(file.resolveSibling("certificates/ca.receipt.key"));
+    for (String name : List.of("admin", "ca", "ca.receipt", "CA")) {
+      assertRefusal("is reserved", "add", name, "--role=ingress", "--host=127.0.0.1");
+      assertRefusal("is reserved", "replace", "relay-1", name, "--host=127.0.0.1", "--force");
+    }
+    assertEquals(receiptKey, Files.readString(file.resolveSibling("certificates/ca.receipt.key")));
     assertEquals(original, Files.readString(file));
 
     // An interruption after the commit leaves the previous file.
     runCommand("member", "add", "second", "--role=ingress", "--host=127.0.0.1", allocatePorts());
     String extended = Files.readString(file);
+    assertTrue(extended.contains("data_directory = \"../cluster/data/second\""), extended);
     String key = Files.readString(file.resolveSibling("certificates/second.key"));
     Files.writeString(file, original);
     assertTrue(runCommand("member", "list").contains("second is a member, but not in this"));

@@ -88,6 +88,7 @@ public final class CertificateAuthority {
    * Like {@link #issueCertificate(String)}, for a certificate that expires after {@code validity}.
    */
   public void issueCertificate(String name, Duration validity) throws IOException {
+    store.checkSubjectName(name);
     X509Certificate ca = store.loadCertificate(CertificateStore.CA_NAME);
     try {
       KeyPair keys = generateKeys();

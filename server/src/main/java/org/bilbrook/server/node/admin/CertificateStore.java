@@ -10,6 +10,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -90,6 +91,20 @@ public final class CertificateStore {
                 .formatted(file, pem.getContent().length, ReceiptKey.LENGTH));
       }
       return pem == null ? null : pem.getContent();
+    }
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if the files of {@code name} would replace another key.
+   * The file system may ignore case.
+   */
+  void checkSubjectName(String name) {
+    if (name.equalsIgnoreCase(CA_NAME)
+        || name.equalsIgnoreCase(RECEIPT_KEY_NAME)
+        || (name.equalsIgnoreCase(ADMIN_NAME) && !name.equals(ADMIN_NAME))) {
+      throw new IllegalArgumentException(
+          "the name %s is reserved, because %s holds another key"
+              .formatted(name, getKeyFile(name.toLowerCase(Locale.ROOT))));
     }
   }
 

@@ -96,6 +96,17 @@ public final class ClusterConfig {
     throw new ConfigException(file + " has no node named " + nodeName + "; it has " + names);
   }
 
+  /** Returns the {@code data_directory} of the file's entry {@code node}, which may be relative. */
+  public Path getUnresolvedDataDirectory(NodeConfig node) {
+    synchronized (root) {
+      return root.getTables("nodes").stream()
+          .filter(table -> table.getString("name").equals(node.name()))
+          .map(table -> NodeListParser.parseDataDirectory(table, node.name()))
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
   /** Returns the index of {@code node} among the nodes with its role. */
   public int getRoleIndex(NodeConfig node) {
     return getNodes(node.role()).indexOf(node);

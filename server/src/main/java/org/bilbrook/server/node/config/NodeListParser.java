@@ -99,7 +99,7 @@ final class NodeListParser {
         hasPublicHost ? getHost(table, "public_host") : host);
   }
 
-  private static Path parseDataDirectory(TomlTable table, String name) {
+  static Path parseDataDirectory(TomlTable table, String name) {
     try {
       return Path.of(table.getString("data_directory", "data/" + name));
     } catch (InvalidPathException e) {
