@@ -3,6 +3,7 @@
 from bilbrook.batch import Batch, Record
 from bilbrook.credentials import Credentials
 from bilbrook.events import EventKind, MarketEvent
+from bilbrook.feed_position import FeedPosition
 from bilbrook.gateway import Gateway
 from bilbrook.gateway_messages import (
     Acknowledgement,
@@ -12,7 +13,7 @@ from bilbrook.gateway_messages import (
     RefusalReason,
 )
 from bilbrook.outcome_receiver import OutcomesExpiredError
-from bilbrook.participant import Delivery, FeedPosition, read_feed
+from bilbrook.participant import Delivery, read_feed
 from bilbrook.recorder import Recorder
 from bilbrook.recording import RecordingError, read_recording
 from bilbrook.relay_session import HistoryChangedError

@@ -4,10 +4,10 @@ import contextlib
 import time
 from collections.abc import AsyncGenerator, Collection
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple
 
 from bilbrook.batch import Batch, Record, compute_hash, decode_batch
 from bilbrook.credentials import Credentials
+from bilbrook.feed_position import FeedPosition, TopicStarts
 from bilbrook.relay_connector import RelayConnector
 from bilbrook.relay_session import BeyondEndError, HistoryChangedError, Key, RelaySession
 from bilbrook.results import AttachedResult, StreamChecker, decode_attached_results, encode_topics
@@ -17,15 +17,6 @@ _LATEST_SNAPSHOTS = -1
 _SESSION_WAIT_S = 0.1
 # A session ends after this much silence, so a longer wait for a message is this client's own pause.
 _MAX_MESSAGE_WAIT_S = 1.0
-
-
-class FeedPosition(NamedTuple):
-    """A point between two batches of one history. Save it to resume with `read_feed`."""
-
-    next_batch_number: int
-    next_sequence: int
-    epoch: int
-    hash: int
 
 
 @dataclass(frozen=True)
@@ -69,15 +60,31 @@ class _ModelTracker:
 class _ResultView:
     """Adds the results that travel with the keys to the deliveries."""
 
-    def __init__(self, firm: str, is_filtered: bool, position: FeedPosition | None) -> None:
+    def __init__(self, firm: str, topics: list[str] | None, position: FeedPosition | None) -> None:
         self._checker = StreamChecker(firm)
-        self._is_filtered = is_filtered
+        self._is_filtered = topics is not None
+        self._topics = topics or []
         self._resumed_sequence = position.next_sequence if position else 0
-        self._topic_starts: dict[str | None, int] = {}
+        text, epoch = (position.topic_starts, position.epoch) if position else ("", 0)
+        self._topic_starts = TopicStarts(text, self._topics, epoch)
 
-    def set_topic_starts(self, topics: list[str], encoded_starts: bytes) -> None:
-        starts = unpack_checked(f"<{len(topics)}q", encoded_starts)
-        self._topic_starts = dict(zip(topics, starts, strict=True))
+    def set_topic_starts(self, encoded_starts: bytes, epoch: int) -> None:
+        starts = unpack_checked(f"<{len(self._topics)}q", encoded_starts)
+        text = ",".join(map("{}={}".format, self._topics, starts))
+        self._topic_starts = TopicStarts(text, self._topics, epoch)
+
+    def attach_topic_starts(self, delivery: Delivery, first_sequence: int) -> Delivery:
+        """`first_sequence` is the next sequence number before `delivery`."""
+        starts, position = self._topic_starts, delivery.position
+        if not starts.get_pending_starts(first_sequence):
+            return delivery
+        if position.epoch != starts.epoch:
+            raise HistoryChangedError(
+                f"the epoch changed from {starts.epoch} to {position.epoch}, as after a restore:"
+                f" a snapshot that was located after sequence number {first_sequence} may be lost"
+            )
+        text = starts.get_pending_starts(position.next_sequence)
+        return replace(delivery, position=position._replace(topic_starts=text))
 
     def attach_results(self, delivery: Delivery, key: Key, start_sequence: int) -> Delivery:
         if not key.results:
@@ -101,7 +108,7 @@ class _ResultView:
         return replace(delivery, records=tuple(records.values()))
 
     def _get_topic_start(self, result: AttachedResult) -> int:
-        return 0 if result.label.is_private else self._topic_starts.get(result.label.topic, 0)
+        return 0 if result.label.is_private else self._topic_starts.get_start(result.label.topic)
 
 
 async def read_feed(
@@ -142,7 +149,7 @@ async def read_feed(
         raise ServiceError(f"firm {credentials.firm} has no relay endpoint")
     start_sequence = _LATEST_SNAPSHOTS if from_snapshot else from_sequence or 0
     has_started = includes_events or position is not None
-    view = _ResultView(credentials.firm, topics is not None, position)
+    view = _ResultView(credentials.firm, None if topics is None else topic_names, position)
     models = _ModelTracker()
     start_batch_numbers_by_epoch: dict[int, int] = {}
     # None from a batch or a confirmed live end until the next failure or stall.
@@ -173,7 +180,7 @@ async def read_feed(
                         start_sequence, deadline, includes_events
                     )
                     if start_sequence == _LATEST_SNAPSHOTS:
-                        view.set_topic_starts(topic_names, session.topic_starts)
+                        view.set_topic_starts(session.topic_starts, session.epoch)
                     start_sequence = sequence
                     start_batch_numbers_by_epoch[session.epoch] = batch_number
                 subscription = get_subscription() or (
@@ -192,6 +199,8 @@ async def read_feed(
                     # A session repeats the batches that its predecessor delivered meanwhile.
                     if batch and batch[0].batch_number >= subscription[0]:
                         delivery = _verify_delivery(session, *batch, position, start_sequence)
+                        first_sequence = position.next_sequence if position else start_sequence
+                        delivery = view.attach_topic_starts(delivery, first_sequence)
                         delivery = view.attach_results(delivery, batch[0], start_sequence)
                         delivery = models.attach_model(delivery, session)
                         position = delivery.position

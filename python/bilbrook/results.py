@@ -60,6 +60,8 @@ def encode_name(field: str, name: str) -> bytes:
             f"a {field} must be 1 to {MAX_NAME_LENGTH} bytes of UTF-8 without commas or control"
             f" codes, but is {name[:80]!r}"
         )
+    if "\ufffd" in name:
+        raise ValueError(f"the {field} {name!r} has U+FFFD, so it was decoded in the wrong charset")
     return bytes([len(encoded)]) + encoded
 
 

@@ -14,6 +14,7 @@ from bilbrook import (
     Delivery,
     EventKind,
     Gateway,
+    HistoryChangedError,
     Label,
     MissingResultError,
     OccupiedError,
@@ -79,6 +80,29 @@ def test_each_firm_reads_its_view(firms: Firms) -> None:
             read_feed(firms["acme"], topics=["Q48", "Q49"], from_snapshot=True), last.sequence
         )
         assert selected == [own[index] for index in (1, 3, 4, 5, 7)]
+
+    run_test(publish_and_read())
+
+
+def test_resumes_start_at_snapshots_without_older_results(firms: Firms) -> None:
+    async def publish_and_read() -> None:
+        async with Gateway(firms["engine"], is_publisher=True) as engine:
+            for payload, topic in ((b"a", "A"), (b"old", "B"), (b"b", "B")):
+                last = await engine.submit_snapshot_part(
+                    payload, topic, is_first=True, is_last=True
+                )
+        assert isinstance(last, Acknowledgement)
+        await read_records(read_feed(firms["demo"], last.sequence), last.sequence)
+        feed = read_feed(firms["demo"], topics=["A", "B"], from_snapshot=True)
+        async with contextlib.aclosing(feed):
+            first = await anext(feed)
+
+        resumed = read_feed(firms["demo"], topics=["A", "B"], position=first.position)
+        records = [*first.records, *await read_records(resumed, last.sequence)]
+        assert [record.payload for record in records] == [b"a", b"b"]
+        position = first.position._replace(epoch=first.position.epoch + 1)
+        with pytest.raises(HistoryChangedError, match="may be lost"):
+            await anext(read_feed(firms["demo"], topics=["A", "B"], position=position))
 
     run_test(publish_and_read())
 

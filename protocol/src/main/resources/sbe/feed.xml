@@ -93,6 +93,7 @@
   <sbe:message name="LocateReply" id="10" description="For -1, followed by an i64 for each topic: its first sequence number">
     <field name="batchNumber" id="1" type="int64"/>
     <field name="sequence" id="2" type="int64" description="That of the Locate, or for 0 the first of the full batch"/>
+    <field name="endBatchNumber" id="3" type="int64" description="The first batch that was not released at the reply, or for 0 batchNumber. Absent from a relay of 0.4.0"/>
   </sbe:message>
   <sbe:message name="Subscribe" id="11" description="Starts the stream; at most once in a session">
     <field name="batchNumber" id="1" type="int64"/>

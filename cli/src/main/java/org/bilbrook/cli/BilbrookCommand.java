@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.log.CorruptLogException;
+import org.bilbrook.protocol.StreamNames;
 import org.bilbrook.server.node.config.ConfigException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -79,6 +80,7 @@ public final class BilbrookCommand {
     int exitStatus =
         root.setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+            .setExecutionStrategy(BilbrookCommand::executeCheckedArguments)
             .setExecutionExceptionHandler(BilbrookCommand::reportException)
             .execute(arguments);
     if (System.out.checkError() && exitStatus != ERROR_EXIT_STATUS) {
@@ -86,6 +88,19 @@ public final class BilbrookCommand {
       return ERROR_EXIT_STATUS;
     }
     return exitStatus;
+  }
+
+  /** The JVM replaces each byte that the locale's charset cannot decode, and reports nothing. */
+  private static int executeCheckedArguments(ParseResult result) {
+    for (String argument : result.expandedArgs()) {
+      if (argument.indexOf(StreamNames.REPLACEMENT_CHARACTER) >= 0) {
+        throw new ParameterException(
+            result.asCommandLineList().getLast(),
+            "the argument '%.80s' is not valid text in the locale's charset, %s; pass UTF-8, and set LC_ALL=C.UTF-8"
+                .formatted(argument, System.getProperty("sun.jnu.encoding")));
+      }
+    }
+    return new CommandLine.RunLast().execute(result);
   }
 
   /** Returns only the named subcommand if there is one, because building each delays the start. */

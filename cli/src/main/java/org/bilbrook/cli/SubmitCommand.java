@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
       "An input line is {\"payload\": \"text\"} or {\"payload_base64\": \"AAEC\"}.",
       "An order can have \"cancel_only\": true.",
       "A result can also have \"topic\", \"recipient\" (a firm) and \"snapshot\": true. A snapshot",
-      "ends with the last of its consecutive lines, or with \"snapshot_end\": true.",
+      "ends with \"snapshot_end\": true or before another result, but not at the end of the input.",
       "Exit status: 0, all acknowledged; 1, an order was refused; 2, an error."
     })
 final class SubmitCommand implements Callable<Integer> {

@@ -3,6 +3,7 @@ package org.bilbrook.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -45,8 +46,7 @@ final class TailCommand implements Callable<Integer> {
 
   @Option(
       names = "--topics",
-      split = ",",
-      paramLabel = "TOPIC",
+      paramLabel = "TOPIC,...",
       description = "Receive only these topics and the firm's private results; '' for none.")
   private @Nullable List<String> topics;
 
@@ -131,8 +131,7 @@ final class TailCommand implements Callable<Integer> {
             .withConnectTimeout(timeout);
     settings = isPrintingEvents ? settings.withEvents() : settings;
     settings = recordingFile == null ? settings : settings.withOrdering();
-    List<String> names =
-        topics == null ? List.of() : topics.stream().filter(topic -> !topic.isEmpty()).toList();
+    List<String> names = topics == null ? List.of() : splitTopics(topics);
     if (isFromSnapshot && (names.isEmpty() || fromSequence != null)) {
       throw new IllegalArgumentException("--from-snapshot needs --topics, and excludes --from");
     }
@@ -144,6 +143,24 @@ final class TailCommand implements Callable<Integer> {
     }
     settings = settings.withTopics(names);
     return isFromSnapshot ? settings.withStartAtLatestSnapshot() : settings;
+  }
+
+  /** Splits at every comma. Picocli would interpret quotation marks, which a topic may contain. */
+  static List<String> splitTopics(List<String> arguments) {
+    List<String> names =
+        arguments.stream()
+            .flatMap(argument -> Arrays.stream(argument.split(",")))
+            .filter(name -> !name.isEmpty())
+            .toList();
+    for (String name : names) {
+      if (Character.isSpaceChar(name.charAt(0))
+          || Character.isSpaceChar(name.charAt(name.length() - 1))) {
+        throw new IllegalArgumentException(
+            "--topics has a space at the start or end of \"%.80s\"; separate topics only by commas"
+                .formatted(name));
+      }
+    }
+    return names;
   }
 
   private final class Output implements FeedListener, AutoCloseable {
@@ -179,7 +196,7 @@ final class TailCommand implements Callable<Integer> {
         completion.completeExceptionally(new IOException(BilbrookCommand.OUTPUT_ERROR_MESSAGE));
       } else if (batch.getNextSequence() > toSequence
           // With a slow reader of the output, the client may never report LIVE.
-          || (isStoppingAtLiveEnd && delivery.getReleaseTimeNs() != 0)) {
+          || (isStoppingAtLiveEnd && delivery.isAtLiveEnd())) {
         completion.complete(true);
       }
     }

@@ -13,6 +13,7 @@ import org.bilbrook.protocol.ResultBody;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultReaderTest {
   private static final String PART_OF_A = "{'payload': '', 'topic': 'A', 'snapshot': true";
@@ -27,14 +28,25 @@ class ResultReaderTest {
             PART_OF_B + ", 'snapshot_end': false}",
             PART_OF_A + ", 'snapshot_end': true}",
             PART_OF_A + "}",
-            PART_OF_B + "}");
+            PART_OF_B + "}",
+            "{'payload': ''}");
 
     List<String> parts = new ArrayList<>();
     for (var result = reader.readResult(); result != null; result = reader.readResult()) {
       parts.add(describePart(result));
     }
 
-    assertEquals(List.of("first", "last", "first", "firstlast", "firstlast", "last"), parts);
+    assertEquals(List.of("first", "last", "first", "firstlast", "firstlast", "last", ""), parts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"}\n", ", 'snapshot_end': false}"})
+  void leavesSnapshotIncompleteAtEndOfInput(String lineEnd) throws IOException {
+    ResultReader reader = createReader(PART_OF_A + lineEnd);
+
+    assertEquals("first", describePart(reader.readResult()));
+    String message = assertThrows(IllegalArgumentException.class, reader::readResult).getMessage();
+    assertTrue(message.contains("the snapshot of A is incomplete"), message);
   }
 
   @Test

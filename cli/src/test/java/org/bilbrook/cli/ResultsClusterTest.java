@@ -17,10 +17,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayClient;
 import org.bilbrook.client.gateway.GatewayException;
+import org.bilbrook.client.participant.FeedListener;
+import org.bilbrook.client.participant.FeedPosition;
+import org.bilbrook.client.participant.ParticipantClient;
+import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.local.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,7 +40,7 @@ class ResultsClusterTest {
   @TempDir static Path directory;
   private static LocalCluster cluster;
 
-  /** {@code --no-follow} could stop before a result of the last 250 ms. */
+  /** {@code --no-follow} could stop before a result that is acknowledged, but not yet released. */
   private static long lastSequence;
 
   @BeforeAll
@@ -134,7 +140,7 @@ class ResultsClusterTest {
             topics.stream()
                 .map(
                     topic ->
-                        "{\"payload\": \"%1$s\", \"topic\": \"%1$s\", \"snapshot\": true}"
+                        "{\"payload\": \"%1$s\", \"topic\": \"%1$s\", \"snapshot\": true, \"snapshot_end\": true}"
                             .formatted(topic))
                 .toArray(String[]::new));
 
@@ -168,9 +174,11 @@ class ResultsClusterTest {
         "{\"payload\": \"a2\", \"topic\": \"A\", \"snapshot\": true}",
         "{\"payload\": \"b1\", \"topic\": \"B\"}",
         "{\"payload\": \"b2\", \"topic\": \"B\", \"snapshot\": true}",
-        "{\"payload\": \"a3\", \"topic\": \"A\"}",
-        "{\"payload\": \"incomplete\", \"topic\": \"A\", \"snapshot\": true, \"snapshot_end\":"
-            + " false}");
+        "{\"payload\": \"a3\", \"topic\": \"A\"}");
+    assertEquals(
+        2,
+        runPublisher("{\"payload\": \"incomplete\", \"topic\": \"A\", \"snapshot\": true}")
+            .exitStatus());
     for (var node : List.of(cluster.findLeader(), cluster.getNode("relay-1"))) {
       node.kill();
       node.start();
@@ -190,17 +198,55 @@ class ResultsClusterTest {
   }
 
   @Test
+  void resumesStartAtSnapshotsWithoutOlderResults() throws Exception {
+    String snapshot =
+        "{\"payload\": \"%s\", \"topic\": \"%s\", \"snapshot\": true, \"snapshot_end\": true}";
+    publishResults(snapshot.formatted("c", "C"));
+    publishResults(snapshot.formatted("old", "D"), snapshot.formatted("d", "D"));
+    readFeed("press", "--from", lastSequence, "--to", lastSequence);
+    var settings = ParticipantSettings.createDefault().withTopics(List.of("C", "D"));
+    List<String> payloads = new ArrayList<>();
+
+    FeedPosition position = readUntil(settings.withStartAtLatestSnapshot(), 0, payloads);
+    readUntil(settings.withStartPosition(position), lastSequence, payloads);
+
+    assertEquals(List.of("c", "d"), payloads);
+  }
+
+  @Test
   void deliversSnapshotOf64Mebibytes() throws IOException {
     List<String> parts = IntStream.range(0, 64 << 10).mapToObj("%01024d"::formatted).toList();
     publishResults(
-        parts.stream()
-            .map("{\"payload\": \"%s\", \"topic\": \"large\", \"snapshot\": true}"::formatted)
+        Stream.concat(
+                parts.stream()
+                    .map(
+                        "{\"payload\": \"%s\", \"topic\": \"large\", \"snapshot\": true}"
+                            ::formatted),
+                Stream.of("{\"payload\": \"next\"}"))
             .toArray(String[]::new));
 
     List<String> payloads =
         readPayloads("rival", "--topics", "large", "--from-snapshot", "--to", lastSequence);
 
     assertEquals(-1, Arrays.mismatch(parts.toArray(), payloads.toArray()));
+  }
+
+  /** Appends to {@code payloads}, and returns the first position after {@code sequence}. */
+  private static FeedPosition readUntil(
+      ParticipantSettings settings, long sequence, List<String> payloads) throws Exception {
+    var position = new CompletableFuture<FeedPosition>();
+    FeedListener listener =
+        delivery -> {
+          for (var results = delivery.getResults(); !position.isDone() && results.next(); ) {
+            payloads.add(new String(results.copyPayload(), UTF_8));
+          }
+          if (delivery.getPosition().nextSequence() > sequence) {
+            position.complete(delivery.getPosition());
+          }
+        };
+    try (var _ = ParticipantClient.start(Credentials.load(getFile("rival")), settings, listener)) {
+      return position.get();
+    }
   }
 
   private static List<Long> publishResults(String... lines) throws IOException {

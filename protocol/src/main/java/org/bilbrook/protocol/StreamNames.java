@@ -17,6 +17,9 @@ public final class StreamNames {
   /** The most topics that one session selects. Their list fits a message of 1 MiB. */
   public static final int MAX_SELECTED_COUNT = 16_000;
 
+  /** What a decoder substitutes for invalid input. A client refuses a name that has it. */
+  public static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
   /** Receives the bytes of one name, without its length. */
   @FunctionalInterface
   public interface NameHandler {
@@ -33,6 +36,11 @@ public final class StreamNames {
       throw new IllegalArgumentException(
           "a %s must be 1 to %d bytes of UTF-8 without commas or control codes, but is \"%.80s\""
               .formatted(field, MAX_LENGTH, name));
+    }
+    if (name.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      throw new IllegalArgumentException(
+          "the %s \"%s\" has U+FFFD, so it was decoded in the wrong charset"
+              .formatted(field, name));
     }
     byte[] encoded = new byte[1 + bytes.length];
     encoded[0] = (byte) bytes.length;

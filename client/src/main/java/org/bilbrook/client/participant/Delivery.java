@@ -25,6 +25,7 @@ public final class Delivery {
   private long epoch;
   private long hash;
   private boolean isResultsOnly;
+  private boolean hasInitialBacklog;
   private boolean isLate;
   private long releaseTimeNs;
   private int pathCompensationNs;
@@ -81,7 +82,21 @@ public final class Delivery {
 
   /** Returns the position after this batch. It is immutable, and may be kept. */
   public FeedPosition getPosition() {
-    return new FeedPosition(batch.getBatchNumber() + 1, batch.getNextSequence(), epoch, hash);
+    long nextSequence = batch.getNextSequence();
+    return new FeedPosition(
+        batch.getBatchNumber() + 1,
+        nextSequence,
+        epoch,
+        hash,
+        streams.getPendingStarts(nextSequence));
+  }
+
+  /**
+   * Returns whether the relay sent this batch live, and the client now has every batch that was
+   * released when its start was located, and so every snapshot at which it starts.
+   */
+  public boolean isAtLiveEnd() {
+    return releaseTimeNs != 0 && !hasInitialBacklog;
   }
 
   /** Returns whether other participants may have had this batch over the spread target earlier. */
@@ -152,6 +167,10 @@ public final class Delivery {
     batch.wrap(source.getBuffer(), source.getOffset(), source.getLength());
     startIndex = (int) Math.max(0, startSequence - source.getFirstSequence());
     model = modelInForce;
+  }
+
+  void setInitialBacklog(boolean hasBacklog) {
+    hasInitialBacklog = hasBacklog;
   }
 
   void setView(DirectBuffer records, boolean isResultsOnlyFeed) {

@@ -1,6 +1,8 @@
 package org.bilbrook.client.participant;
 
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
 import org.bilbrook.protocol.sbe.feed.SubscribeEncoder;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ final class FeedHistory {
 
   /** The epoch in which the start was last located, or 0. */
   private long locatedEpoch;
+
+  /** The first batch that was not released when the start was located, or 0 if unknown. */
+  private long locatedEndBatchNumber;
 
   private boolean hasStarted;
   private boolean hasPredecessor;
@@ -37,6 +42,7 @@ final class FeedHistory {
       nextBatchNumber = position.nextBatchNumber();
       epoch = position.epoch();
       hash = position.hash();
+      streams.setStarts(position.topicStarts(), epoch);
     }
   }
 
@@ -50,14 +56,30 @@ final class FeedHistory {
     }
   }
 
+  /** Adopts the {@code LocateReply} whose header {@code codec} has just read. */
+  void readLocateReply(FeedCodec codec) {
+    int endOffset = LocateReplyDecoder.endBatchNumberEncodingOffset();
+    var reply = codec.wrapDecoder(new LocateReplyDecoder(), endOffset);
+    if (nextSequence == ParticipantSettings.LATEST_SNAPSHOT) {
+      streams.readStarts(codec, epoch);
+    }
+    locatedEndBatchNumber = codec.hasField(endOffset, Long.BYTES) ? reply.endBatchNumber() : 0;
+    onLocated(reply.batchNumber(), reply.sequence());
+  }
+
   /** The live end becomes {@code sequence}, since locating it again would skip records. */
   void onLocated(long batchNumber, long sequence) {
-    if (nextBatchNumber == NOT_LOCATED) {
-      nextBatchNumber = batchNumber;
-      startSequence = sequence;
-      nextSequence = sequence;
-      locatedEpoch = epoch;
-    }
+    nextBatchNumber = batchNumber;
+    startSequence = sequence;
+    nextSequence = sequence;
+    locatedEpoch = epoch;
+  }
+
+  /** Returns whether a batch that was released before the start was located is undelivered. */
+  boolean hasInitialBacklog() {
+    // After a restore, that batch number may be far beyond the end of the log.
+    return (nextBatchNumber < locatedEndBatchNumber && epoch == locatedEpoch)
+        || streams.hasStartAfter(nextSequence);
   }
 
   /** Returns the error for a position beyond the end of the log, or null if a retry may succeed. */
@@ -80,6 +102,13 @@ final class FeedHistory {
           "batch %d starts at sequence number %d, but batch %d at %d was expected"
               .formatted(
                   batch.getBatchNumber(), batch.getFirstSequence(), nextBatchNumber, nextSequence));
+    }
+    if (streams.hasStartAfter(nextSequence) && sessionEpoch != streams.getStartsEpoch()) {
+      return createError(
+          streams.getStartsEpoch(),
+          sessionEpoch,
+          "a snapshot that was located after sequence number %d may be lost"
+              .formatted(nextSequence));
     }
     if (hasPredecessor && batch.getPreviousHash() != hash) {
       return createError(
@@ -110,6 +139,7 @@ final class FeedHistory {
     hash = batchHash;
     delivery.setBatch(
         batch, startSequence, batch.getModelVersion() == modelVersion ? model : null, epoch, hash);
+    delivery.setInitialBacklog(hasInitialBacklog());
   }
 
   /** Returns false for the batches without records that a client without events starts after. */

@@ -6,8 +6,9 @@ public enum FeedState {
   CONNECTING,
 
   /**
-   * Logged on, and more than 250 ms behind, so that batches are marked late, or waiting for the
-   * leader to confirm the live end.
+   * Logged on, and more than 250 ms behind, so that batches are marked late, or lacking a batch
+   * that was released before the start was located, or waiting for the leader to confirm the live
+   * end.
    */
   REPLAYING,
 

@@ -89,7 +89,10 @@ public final class ParticipantClient implements Agent, AutoCloseable {
     return reporter.getState();
   }
 
-  /** Returns the sequence number from which a new client would continue this one's feed. */
+  /**
+   * Returns the first sequence number that the listener has not processed. To resume after a start
+   * at snapshots, use {@link Delivery#getPosition}.
+   */
   public long getNextSequence() {
     return reporter.getNextSequence();
   }

@@ -243,7 +243,8 @@ final class RelayConnector
     reporter.recordBatchNumber();
     if (isActive(session)) {
       reviewSwitch(isReplaying);
-      reporter.reportStreaming(relayName, isReplaying, lagNs);
+      reporter.reportStreaming(
+          relayName, isReplaying || context.history().hasInitialBacklog(), lagNs);
     }
   }
 

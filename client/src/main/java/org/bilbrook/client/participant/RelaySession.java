@@ -163,14 +163,10 @@ final class RelaySession {
   void onControlMessage(int templateId, long receiveTimeNs) {
     FeedCodec codec = decryptor.codec;
     if (templateId == LocateReplyDecoder.TEMPLATE_ID && streamBatchNumber == 0) {
-      var reply = codec.wrapDecoder(new LocateReplyDecoder());
       if (history.getNextBatchNumber() == FeedHistory.NOT_LOCATED) {
-        if (history.getNextSequence() == ParticipantSettings.LATEST_SNAPSHOT) {
-          history.streams.readStarts(codec);
-        }
-        context.observer().onLocated(reply.sequence());
+        history.readLocateReply(codec);
+        context.observer().onLocated(history.getNextSequence());
       }
-      history.onLocated(reply.batchNumber(), reply.sequence());
       startStream();
     } else {
       onKey(codec.wrapDecoder(decryptor.keyDecoder), false, receiveTimeNs);

@@ -6,6 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchView;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * of its stream, so a result that a relay has omitted shows at the next.
  */
 final class ResultStreams {
+  private static final Pattern TOPIC_START = Pattern.compile("([^,]+)=([0-9]{1,18})");
+
   private static final class Stream {
     /** Earlier results are checked, but not delivered. */
     long startSequence;
@@ -36,6 +41,9 @@ final class ResultStreams {
   private final Stream privateStream = new Stream();
   private final Map<DirectBuffer, Stream> topicStreams = new LinkedHashMap<>();
   private final byte @Nullable [] encodedTopics;
+  private String encodedStarts = "";
+  private long maxStartSequence;
+  private long startsEpoch;
 
   ResultStreams(String firm, @Nullable List<String> topics, BatchDecryptor decryptor) {
     this.decryptor = decryptor;
@@ -61,17 +69,57 @@ final class ResultStreams {
   }
 
   /** Adopts the topics' start sequence numbers from the {@code LocateReply} in {@code codec}. */
-  void readStarts(FeedCodec codec) {
+  void readStarts(FeedCodec codec, long epoch) {
     if (codec.getBodyLength() < topicStreams.size() * Long.BYTES) {
       throw new FormatException(
           "a LocateReply of %d bytes lacks the starts of %d topics"
               .formatted(codec.getBodyLength(), topicStreams.size()));
     }
     int offset = codec.getBodyOffset();
-    for (Stream stream : topicStreams.values()) {
-      stream.startSequence = codec.getMessage().getLong(offset, LITTLE_ENDIAN);
+    var text = new StringJoiner(",");
+    for (DirectBuffer topic : topicStreams.keySet()) {
+      long sequence = codec.getMessage().getLong(offset, LITTLE_ENDIAN);
+      text.add(topic.getStringWithoutLengthUtf8(0, topic.capacity()) + "=" + sequence);
       offset += Long.BYTES;
     }
+    setStarts(text.toString(), epoch);
+  }
+
+  /**
+   * Adopts the starts of the selected topics.
+   *
+   * @param text a {@link FeedPosition#topicStarts}
+   * @param epoch of the history in which they were located
+   * @throws IllegalArgumentException if {@code text} is malformed
+   */
+  void setStarts(String text, long epoch) {
+    encodedStarts = text;
+    startsEpoch = epoch;
+    for (String entry : text.isEmpty() ? new String[0] : text.split(",", -1)) {
+      Matcher fields = TOPIC_START.matcher(entry);
+      if (!fields.matches()) {
+        throw new IllegalArgumentException(
+            "topicStarts has the entry \"%.80s\", expected TOPIC=SEQUENCE".formatted(entry));
+      }
+      Stream stream = topicStreams.get(new UnsafeBuffer(fields.group(1).getBytes(UTF_8)));
+      if (stream != null) {
+        stream.startSequence = Long.parseLong(fields.group(2));
+        maxStartSequence = Math.max(maxStartSequence, stream.startSequence);
+      }
+    }
+  }
+
+  boolean hasStartAfter(long sequence) {
+    return maxStartSequence > sequence;
+  }
+
+  /** Returns the {@link FeedPosition#topicStarts} of the position before {@code nextSequence}. */
+  String getPendingStarts(long nextSequence) {
+    return hasStartAfter(nextSequence) ? encodedStarts : "";
+  }
+
+  long getStartsEpoch() {
+    return startsEpoch;
   }
 
   /**

@@ -1,11 +1,14 @@
 package org.bilbrook.client.participant;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.LocateReplyEncoder;
 import org.junit.jupiter.api.Test;
 
 class FeedHistoryTest {
@@ -27,5 +30,22 @@ class FeedHistoryTest {
     assertEquals(
         FeedException.Reason.HISTORY_CHANGED,
         history.verifyBatch(batch, key, 0, false).getReason());
+  }
+
+  @Test
+  void readsLocateReplyWithoutEndBatchNumber() {
+    var codec = new FeedCodec();
+    codec.startMessage(new LocateReplyEncoder()).batchNumber(3).sequence(7).endBatchNumber(9);
+    int blockLength = LocateReplyEncoder.endBatchNumberEncodingOffset();
+    codec.getSendBuffer().putByte(0, (byte) blockLength);
+    codec.readHeader(codec.getSendBuffer(), 0, FeedCodec.HEADER_LENGTH + blockLength);
+    var history =
+        new FeedHistory("acme", ParticipantSettings.createDefault(), new BatchDecryptor(false));
+
+    history.readLocateReply(codec);
+
+    assertEquals(3, history.getNextBatchNumber());
+    assertEquals(7, history.getNextSequence());
+    assertFalse(history.hasInitialBacklog());
   }
 }

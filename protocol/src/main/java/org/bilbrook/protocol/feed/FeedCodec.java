@@ -107,16 +107,29 @@ public final class FeedCodec {
 
   /** Points {@code decoder} at the last message read, after checking that its fields fit. */
   public <T extends MessageDecoderFlyweight> T wrapDecoder(T decoder) {
+    return wrapDecoder(decoder, decoder.sbeBlockLength());
+  }
+
+  /**
+   * Like {@link #wrapDecoder(MessageDecoderFlyweight)}, for a message whose fields after {@code
+   * minBlockLength} may be absent. Call {@link #hasField} before reading one of those.
+   */
+  public <T extends MessageDecoderFlyweight> T wrapDecoder(T decoder, int minBlockLength) {
     if (headerDecoder.templateId() != decoder.sbeTemplateId()) {
       throw createUnexpectedMessageError();
     }
-    if (headerDecoder.blockLength() < decoder.sbeBlockLength()) {
+    if (headerDecoder.blockLength() < minBlockLength) {
       throw new FormatException(
           "blockLength %d is too short for templateId %d"
               .formatted(headerDecoder.blockLength(), decoder.sbeTemplateId()));
     }
     decoder.wrap(message, HEADER_LENGTH, headerDecoder.blockLength(), headerDecoder.version());
     return decoder;
+  }
+
+  /** Returns whether the fixed fields of the last message read include this one. */
+  public boolean hasField(int encodingOffset, int encodingLength) {
+    return headerDecoder.blockLength() >= encodingOffset + encodingLength;
   }
 
   /** Reads a message that must be of the type of {@code decoder}. */

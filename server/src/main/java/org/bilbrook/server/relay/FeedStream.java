@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.ResultList;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.LocateDecoder;
 import org.bilbrook.protocol.sbe.feed.Status;
@@ -52,6 +53,7 @@ final class FeedStream {
   private final int firmId;
   private final long logonTimeNs;
   private State state = State.IDLE;
+  private boolean isFromLiveEnd;
   private long startSequence;
   private long startBatchNumber;
   private long nextBatchNumber;
@@ -84,6 +86,7 @@ final class FeedStream {
           "Locate with sequence " + message.sequence() + " in state " + state);
     }
     startSequence = message.sequence();
+    isFromLiveEnd = startSequence == 0;
     startBatchNumber = 0;
     reader.setIncludesEvents(message.includesEvents() != 0);
     state = State.LOCATING;
@@ -229,10 +232,14 @@ final class FeedStream {
   private void locateSnapshots(long nowNs) {
     TopicStarts starts =
         hasHeardFromLeader() ? reader.locateTopics(writer.getTopics(), nowNs) : null;
-    if (starts != null
-        && starts.lastBatchNumber() <= spool.getReleasedBatchNumber()
-        && writer.writeLocateReply(
-            starts.batchNumber(), starts.sequence(), starts.topicSequences())) {
+    if (starts != null && starts.lastBatchNumber() <= spool.getReleasedBatchNumber()) {
+      sendLocateReply(starts.batchNumber(), starts.sequence(), starts.topicSequences());
+    }
+  }
+
+  private void sendLocateReply(long batchNumber, long sequence, DirectBuffer topicSequences) {
+    long endBatchNumber = isFromLiveEnd ? batchNumber : spool.getReleasedBatchNumber() + 1;
+    if (writer.writeLocateReply(batchNumber, sequence, endBatchNumber, topicSequences)) {
       state = State.IDLE;
     }
   }
@@ -250,8 +257,7 @@ final class FeedStream {
       startSequence = findFirstSequence(startBatchNumber, nowNs);
     }
     if (startBatchNumber > 0 && startSequence > 0) {
-      state = State.IDLE;
-      writer.writeLocateReply(startBatchNumber, startSequence);
+      sendLocateReply(startBatchNumber, startSequence, ResultList.NO_RECORDS);
     }
   }
 
@@ -376,8 +382,7 @@ final class FeedStream {
     } else if (failure.status() == Status.BEFORE_START
         && state == State.LOCATING
         && startSequence == 0) {
-      state = State.IDLE;
-      writer.writeLocateReply(startBatchNumber, failure.firstSequence());
+      sendLocateReply(startBatchNumber, failure.firstSequence(), ResultList.NO_RECORDS);
     } else {
       writer.rejectSession(failure.status(), failure.reason());
     }

@@ -7,7 +7,6 @@ import javax.crypto.SecretKey;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.protocol.BatchCipher;
-import org.bilbrook.protocol.ResultList;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.feed.SessionTagCipher;
 import org.bilbrook.protocol.sbe.feed.CiphertextEncoder;
@@ -117,18 +116,16 @@ final class FeedWriter {
     return view.getTopics();
   }
 
-  void writeLocateReply(long batchNumber, long sequence) {
-    writeLocateReply(batchNumber, sequence, ResultList.NO_RECORDS);
-  }
-
   /** Returns false if the control connection's queue is full. */
-  boolean writeLocateReply(long batchNumber, long sequence, DirectBuffer topicSequences) {
+  boolean writeLocateReply(
+      long batchNumber, long sequence, long endBatchNumber, DirectBuffer topicSequences) {
     var reply =
         context
             .codec
             .startMessage(new LocateReplyEncoder())
             .batchNumber(batchNumber)
-            .sequence(sequence);
+            .sequence(sequence)
+            .endBatchNumber(endBatchNumber);
     context.codec.appendBody(reply, topicSequences);
     return context.codec.sendMessage(control::send, reply);
   }

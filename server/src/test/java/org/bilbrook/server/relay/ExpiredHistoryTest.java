@@ -69,15 +69,40 @@ class ExpiredHistoryTest {
     assertEquals(END_SEQUENCE, readFrom(ParticipantSettings.LIVE_END).client.getNextSequence());
   }
 
+  @Test
+  void startsWithEventsOnlyAfterRetainedRecord() {
+    long firstSequence = 19 * SimulatedTree.ORDERS_PER_BATCH + 1;
+    assertEquals(BATCH_COUNT, readWithEvents(1).getLastBatchNumber());
+    tree.logCopies.forEach(copy -> copy.firstIndex = 20);
+
+    assertEquals(
+        FeedException.Reason.BEFORE_START, readWithEvents(firstSequence).error.getReason());
+    assertEquals(BATCH_COUNT, readWithEvents(firstSequence + 1).getLastBatchNumber());
+    assertEquals(BATCH_COUNT, readFrom(firstSequence).getLastBatchNumber());
+  }
+
+  @Test
+  void reportsExpiryOfEventsIfNoBatchIsRetained() {
+    expireAllBatches();
+
+    assertEquals(FeedException.Reason.BEFORE_START, readWithEvents(END_SEQUENCE).error.getReason());
+  }
+
   private void expireAllBatches() {
     tree.log.appendEntryWithoutBatch();
     tree.logCopies.forEach(copy -> copy.firstIndex = BATCH_COUNT + 1);
   }
 
   private RecordingParticipant readFrom(long sequence) {
-    RecordingParticipant participant =
-        tree.addParticipant(
-            tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(sequence));
+    return readFeed(ParticipantSettings.createDefault().withStartSequence(sequence));
+  }
+
+  private RecordingParticipant readWithEvents(long sequence) {
+    return readFeed(ParticipantSettings.createDefault().withStartSequence(sequence).withEvents());
+  }
+
+  private RecordingParticipant readFeed(ParticipantSettings settings) {
+    RecordingParticipant participant = tree.addParticipant(tree.addFirm(), settings);
     tree.simulation.runFor(SECOND_NS);
     return participant;
   }

@@ -207,7 +207,10 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
     }
   }
 
-  /** Returns the first retained batch that ends after the record before {@code sequence}. */
+  /**
+   * Returns the first batch that ends after the record before {@code sequence}. Once that record is
+   * deleted, any number of batches of events may be too.
+   */
   private FetchResult searchEvents(long sequence, FetchResult found) {
     EntryView previous = archive.readBatchWithSequence(sequence - 1);
     if (previous != null) {
@@ -216,10 +219,18 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
           : found;
     }
     EntryView first = archive.isBackfilling() ? null : archive.readFirstEntry();
-    return first == null || first.getFirstSequence() != sequence
-        ? FetchResult.createFailure(
-            Status.UNAVAILABLE, "this replica lacks the events before sequence number " + sequence)
-        : FetchResult.createSuccess(Math.min(first.getBatchNumber(), found.nextBatchNumber()));
+    if (first == null || first.getFirstSequence() != sequence) {
+      return FetchResult.createFailure(
+          Status.UNAVAILABLE, "this replica lacks the events before sequence number " + sequence);
+    }
+    return first.getBatchNumber() == 1
+        ? FetchResult.createSuccess(1)
+        : new FetchResult(
+            Status.BEFORE_START,
+            0,
+            "the events before sequence number %d are not retained; with events, the log starts at sequence number %d"
+                .formatted(sequence, sequence + 1),
+            sequence);
   }
 
   private FetchResult searchSequence(long sequence, long lastBatchNumber) {

@@ -1,0 +1,37 @@
+package org.bilbrook.cli;
+
+import static org.bilbrook.cli.CommandResult.runCommand;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A text argument is read as it was typed, or refused. */
+class TextArgumentTest {
+  @Test
+  void refusesArgumentThatLocaleCannotDecode() {
+    assertRefused("LC_ALL", "tail", "--credentials", "file", "--topics", "Z\uFFFD\uFFFDrich");
+    assertRefused("LC_ALL", "firm", "zone", "acme", "Z\uFFFD\uFFFDrich");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A, B", "A ,B", " ", "A,\u00A0B"})
+  void refusesSpaceAroundTopic(String topics) {
+    assertRefused("has a space", "tail", "--credentials", "file", "--topics", topics);
+  }
+
+  @Test
+  void splitsTopicsAtEveryComma() {
+    assertEquals(
+        List.of("5\"", "a b", "7\"", "C"), TailCommand.splitTopics(List.of("5\",a b,7\",", "C")));
+  }
+
+  private static void assertRefused(String expectedMessage, Object... arguments) {
+    CommandResult result = runCommand(arguments);
+    assertEquals(2, result.exitStatus());
+    assertTrue(result.output().contains(expectedMessage), result.output());
+  }
+}

@@ -1,0 +1,122 @@
+package org.bilbrook.server.relay;
+
+import static org.bilbrook.server.relay.SimulatedTree.ORDERS_PER_BATCH;
+import static org.bilbrook.server.relay.SimulatedTree.SECOND_NS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.io.IOException;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.client.participant.BatchDecryptor;
+import org.bilbrook.client.participant.Delivery;
+import org.bilbrook.client.participant.FeedException;
+import org.bilbrook.client.participant.FeedListener;
+import org.bilbrook.client.participant.FeedPosition;
+import org.bilbrook.client.participant.FeedState;
+import org.bilbrook.client.participant.ParticipantClient;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.server.node.release.TopicStarts;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Topic A starts in batch 1 and topic B in batch 10, and all batches are under 250 ms old. */
+class SnapshotStartTest {
+  private static final int BATCH_COUNT = 20;
+  private static final long START_OF_B = 9 * ORDERS_PER_BATCH + 1;
+  private static final ParticipantSettings SETTINGS =
+      ParticipantSettings.createDefault().withTopics(List.of("A", "B"));
+
+  private SimulatedTree tree;
+
+  @BeforeEach
+  void publishSnapshots(@TempDir Path directory) throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
+    var sequences = new UnsafeBuffer(new byte[2 * Long.BYTES]);
+    sequences.putLong(0, 1, ByteOrder.LITTLE_ENDIAN);
+    sequences.putLong(Long.BYTES, START_OF_B, ByteOrder.LITTLE_ENDIAN);
+    tree.distributors.forEach(
+        it -> it.setTopicIndex((_, _) -> new TopicStarts(1, 1, BATCH_COUNT, sequences)));
+    tree.simulation.runFor(SECOND_NS);
+    tree.runBatches(BATCH_COUNT);
+    tree.simulation.runFor(SECOND_NS / 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {ParticipantSettings.LATEST_SNAPSHOT, 1})
+  void isLiveOnlyWithEveryBatchThatWasReleasedAtStart(long startSequence) {
+    Reader reader = readFeed(SETTINGS.withStartSequence(startSequence));
+
+    assertEquals(List.of(BATCH_COUNT), reader.batchCountsAtLiveState);
+    assertEquals(List.of(BATCH_COUNT), reader.batchCountsAtLiveEnd);
+  }
+
+  @Test
+  void resumedFeedHasSamePositions() {
+    List<FeedPosition> positions = readFeed(SETTINGS.withStartAtLatestSnapshot()).positions;
+
+    Reader resumed = readFeed(SETTINGS.withStartPosition(positions.getFirst()));
+
+    assertEquals("A=1,B=" + START_OF_B, positions.get(7).topicStarts());
+    assertEquals("", positions.get(8).topicStarts());
+    assertEquals(positions.subList(1, BATCH_COUNT), resumed.positions);
+  }
+
+  @Test
+  void reportsRestoreThatMayHaveLostPendingSnapshot() {
+    List<FeedPosition> positions = readFeed(SETTINGS.withStartAtLatestSnapshot()).positions;
+    tree.restoreLog(15);
+    tree.simulation.runFor(SECOND_NS);
+
+    assertEquals(
+        FeedException.Reason.HISTORY_CHANGED,
+        readFeed(SETTINGS.withStartPosition(positions.getFirst())).error.getReason());
+    assertNull(readFeed(SETTINGS.withStartPosition(positions.get(12))).error);
+  }
+
+  private Reader readFeed(ParticipantSettings settings) {
+    var reader = new Reader();
+    SimulatedNetwork network = tree.simulation.createAnonymousNetwork("reader");
+    var client =
+        new ParticipantClient(tree.addFirm(), settings, network, new BatchDecryptor(), reader);
+    network.addAgent(client);
+    tree.simulation.runFor(SECOND_NS);
+    network.close();
+    return reader;
+  }
+
+  private static final class Reader implements FeedListener {
+    final List<FeedPosition> positions = new ArrayList<>();
+    final List<Integer> batchCountsAtLiveState = new ArrayList<>();
+    final List<Integer> batchCountsAtLiveEnd = new ArrayList<>();
+    FeedException error;
+
+    @Override
+    public void onBatch(Delivery delivery) {
+      positions.add(delivery.getPosition());
+      if (delivery.isAtLiveEnd()) {
+        batchCountsAtLiveEnd.add(positions.size());
+      }
+    }
+
+    @Override
+    public void onStateChanged(FeedState state, String reason) {
+      if (state == FeedState.LIVE) {
+        batchCountsAtLiveState.add(positions.size());
+      }
+    }
+
+    @Override
+    public void onError(FeedException feedError) {
+      error = feedError;
+    }
+  }
+}
