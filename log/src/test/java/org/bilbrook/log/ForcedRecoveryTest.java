@@ -30,4 +30,27 @@ class ForcedRecoveryTest {
     cluster.simulation.healPartitions();
     cluster.verifyCompleteHistory();
   }
+
+  @Test
+  void replicaThatGetsCommandAfterElectionCatchesUp() {
+    followers.forEach(cluster::wipeDisk);
+    followers.forEach(cluster::startReplica);
+    cluster.assertNoLeader();
+    cluster.history.discardFromIndex(Long.MAX_VALUE);
+    cluster.replicas.forEach(replica -> replica.getLog().getConsensus().forceRecovery(76));
+    cluster.verifyCompleteHistory();
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(1000);
+    cluster.replicas.forEach(replica -> replica.getLog().getConsensus().reportLostCommit(76));
+    cluster.assertNoLeader();
+    cluster.history.discardFromIndex(Long.MAX_VALUE);
+    List.of(leader, followers.getFirst())
+        .forEach(replica -> replica.getLog().getConsensus().forceRecovery(77));
+    cluster.setProposalIntervalMs(4);
+    cluster.awaitCommits(50);
+
+    followers.getLast().getLog().getConsensus().forceRecovery(77);
+
+    cluster.verifyCompleteHistory();
+  }
 }

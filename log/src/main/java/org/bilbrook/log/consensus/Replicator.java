@@ -109,6 +109,13 @@ final class Replicator {
     if (stream == null) {
       return 0;
     }
+    // A replica of another epoch ignores a probe, but a forced recovery can move it to this one.
+    ReplicaReport report = peer.report;
+    if (phase != Phase.STREAMING
+        && (report == null || report.epoch().excludesEpoch(context.state().getEpoch().id()))) {
+      resetStream();
+      return 0;
+    }
     return switch (phase) {
       case IDLE -> sendProbe(stream);
       case PROBING -> 0;
