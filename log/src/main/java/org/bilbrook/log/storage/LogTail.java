@@ -242,17 +242,27 @@ public final class LogTail {
     }
   }
 
-  /** Returns the end of the longest prefix shared with a log that has {@code otherTermEnds}. */
+  /**
+   * Returns the end of the longest prefix shared with a log that has the ascending {@code
+   * otherTermEnds}.
+   */
   public synchronized long findCommonBoundary(List<LogVersion> otherTermEnds) {
-    long boundary = 0;
-    for (LogVersion own : listTermEnds()) {
-      for (LogVersion other : otherTermEnds) {
-        if (own.lastTerm() == other.lastTerm()) {
-          boundary = Math.min(own.endPosition(), other.endPosition());
-        }
+    List<LogVersion> ownTermEnds = listTermEnds();
+    int ownIndex = ownTermEnds.size() - 1;
+    int otherIndex = otherTermEnds.size() - 1;
+    while (ownIndex >= 0 && otherIndex >= 0) {
+      LogVersion own = ownTermEnds.get(ownIndex);
+      LogVersion other = otherTermEnds.get(otherIndex);
+      if (own.lastTerm() == other.lastTerm()) {
+        return Math.min(own.endPosition(), other.endPosition());
+      }
+      if (own.lastTerm() > other.lastTerm()) {
+        ownIndex--;
+      } else {
+        otherIndex--;
       }
     }
-    return boundary;
+    return 0;
   }
 
   /** Returns the end of each term from the first boundary on, ascending. */
