@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
-import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.server.node.admin.CertificateAuthority;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.Firm;
@@ -22,6 +21,7 @@ import org.bilbrook.server.node.admin.SecretFiles;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.replica.log.LogNodeService;
 import org.bilbrook.server.setup.ClusterInitializer;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
@@ -89,7 +89,7 @@ final class LocalCommand implements Callable<Integer> {
     try {
       ClusterConfig config = createTopology().initializeCluster(directory, ports);
       for (NodeConfig replica : config.getNodes(NodeRole.REPLICA)) {
-        LogDirectory.createLog(replica.getLogDirectory());
+        LogNodeService.createLog(config, replica);
       }
     } finally {
       completion.complete(true);

@@ -10,6 +10,7 @@ import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.replica.log.LogNodeService;
@@ -33,8 +34,9 @@ final class LogCommand {
   void createLog(
       @Mixin ClusterOptions clusterOptions, @Parameters(paramLabel = "REPLICA") String name) {
     Path directory = getLogDirectory(clusterOptions, name);
-    LogNodeService.checkDurability(clusterOptions.loadCluster(), directory);
-    LogDirectory.createLog(directory);
+    ClusterConfig cluster = clusterOptions.loadCluster();
+    LogNodeService.checkDurability(cluster, directory);
+    LogNodeService.createLog(cluster, cluster.getNode(name));
     getOutput().println("Created " + directory);
   }
 

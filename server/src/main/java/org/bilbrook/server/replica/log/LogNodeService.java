@@ -51,18 +51,14 @@ public final class LogNodeService {
   public static LogReplica start(NodeContext context, Runnable wakeup) {
     Path directory = context.getNode().getLogDirectory();
     checkDurability(context.getCluster(), directory);
-    Path fenceDirectory = context.getCluster().getDirectory().resolve("fences");
     if (context.isCreatingCluster()) {
-      LogDirectory.createLog(directory);
-      if (Files.isDirectory(fenceDirectory)) {
-        new FileDisk(fenceDirectory).deleteFile(context.getNode().name());
-      }
+      createLog(context.getCluster(), context.getNode());
     }
     LogSettings settings = context.getSettings(LogSettings.DEFAULTS);
     var service =
         new LogService(
             directory,
-            fenceDirectory,
+            getFenceDirectory(context.getCluster()),
             createMembership(
                 context.getCluster(), context.getNode().name(), context.getTlsMaterial()),
             settings.resolveExportDirectory(context.getCluster().getDirectory()),
@@ -121,6 +117,23 @@ public final class LogNodeService {
           return true;
         });
     return log;
+  }
+
+  /**
+   * Creates the empty log of {@code replica} for a new cluster, and deletes the fence that an
+   * earlier cluster has left beside the cluster file.
+   *
+   * @throws IllegalArgumentException if the replica already has a log
+   */
+  public static void createLog(ClusterConfig cluster, NodeConfig replica) {
+    LogDirectory.createLog(replica.getLogDirectory());
+    if (Files.isDirectory(getFenceDirectory(cluster))) {
+      new FileDisk(getFenceDirectory(cluster)).deleteFile(replica.name());
+    }
+  }
+
+  private static Path getFenceDirectory(ClusterConfig cluster) {
+    return cluster.getDirectory().resolve("fences");
   }
 
   /**
