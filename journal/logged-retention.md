@@ -25,9 +25,9 @@ Nothing here was timed. The cost is one or two records of about 400 bytes for ea
 | | **Every replica exports what it finds expired; the first one advances the decision** | Chosen |
 | A lost segment | A logged range, across which readers continue | Not built. The reader, the copier, the offline range and the feed all assume one checksum chain |
 | | **The history starts after it, and older segments stay on their disks** | Chosen. They are no longer replayed or replicated, which the command says first |
-| An expired segment that no connected replica can export | Always wait for absent replicas | Rejected. The disks fill, although passing it deletes no intact copy: the absent replica exports its own when it returns |
+| An expired segment that no connected replica can export | Always wait for absent replicas | Rejected at first, because the disks fill. **Chosen in 0.5.0:** the absent replica [may be unable to export its own copy](bugs/unverified-segment-counts-as-lost.md) |
 | | Always pass it | Rejected. With the only holder absent, the others would become ready without its segments, and `log replace` would let it go |
-| | **Pass it if every replica answers, or if one has it damaged** | Chosen |
+| | Pass it if every replica answers, or if one has it damaged | The rule of 0.4.0 |
 | A new epoch or an upgrade | Keep the logged state | Rejected. A backup can hold more than the log retained, and a replaced replica would not copy that |
 | | **Start at 0, and release what a replica has deleted and none holds** | Chosen |
 

@@ -16,7 +16,10 @@ Without suspension B and C could trade, but no replica could restart while anoth
 
 [Witnesses](../rollback-witnesses.md) do not decide it either: they lag a commit, and may all be down.
 
-**Remedy.** Bring A back, on an empty disk if need be. `log declare-lost` helps only if the suspension is
+**A promotion in the fence** was considered for 0.5.0, since that file is outside the data disk. B would store there that C votes again, and so wait for C after its disk is put back.
+But a lost host, or a snapshot of a whole virtual machine, takes the fence with it. That is one failure, which loses no order today, and would then lose those that B and C committed. It was not built.
+
+**Remedy.** Bring A back, on an empty disk if need be, as `status` says. `log declare-lost` helps only if the suspension is
 [provisional](declare-lost-beside-suspension.md). Even then C cannot substitute automatically: A may be only cut off, and
 would confirm the suspension to a rolled-back B.
 

@@ -142,6 +142,9 @@ public record Configuration(
   /** Returns the next configuration. */
   public Configuration addLearner(Member learner) {
     List<Member> extended = Stream.concat(members.stream(), Stream.of(learner)).toList();
+    // A replica that has never started requires no export.
+    List<String> nonExporterNames =
+        Stream.concat(retention.nonExporterNames().stream(), Stream.of(learner.name())).toList();
     return new Configuration(
         number + 1,
         fenceNumber,
@@ -150,7 +153,7 @@ public record Configuration(
         coreNames,
         extended,
         retiredNames,
-        retention);
+        retention.withNonExporters(nonExporterNames));
   }
 
   /** Makes the change that this configuration starts also remove the learner {@code name}. */

@@ -20,6 +20,14 @@ class DemotionLimitTest {
     failed.crash();
     demoted.forEach(cluster::startReplica);
     cluster.assertNoLeader();
+    for (SimulatedReplica replica : cluster.replicas) {
+      if (replica.isRunning() && !demoted.contains(replica)) {
+        String detail = cluster.getStatus(replica).detail();
+        assertTrue(
+            detail.startsWith("start [" + failed.getName() + "], on an empty disk if need be"),
+            detail);
+      }
+    }
 
     assertTradesOnceStarted(failed, isDiskEmpty);
   }

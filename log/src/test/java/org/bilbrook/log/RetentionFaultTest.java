@@ -284,22 +284,30 @@ class RetentionFaultTest {
 
   @Test
   void retentionPassesSegmentThatNoReplicaCanSupply() {
-    assertRetentionPassesDamagedSegment(true, 1);
+    assertRetentionHasPassed(recoverFromDamagedDisk(20, true, 1, false), 1);
   }
 
+  /** The others cannot tell whether the absent replica has an intact copy. */
   @Test
-  void retentionPassesUnavailableSegmentWhileReplicaIsDown() {
-    assertRetentionPassesDamagedSegment(false, 1);
+  void retentionPassesUnavailableSegmentOnceAbsentReplicaHasAnswered() {
+    SimulatedLogCluster cluster = recoverFromDamagedDisk(20, false, 1, false);
+    RetentionState state = cluster.findLeader().getProbe().getConfiguration().retention();
+    assertEquals(List.of(1L, -1L), List.of(state.firstRetainedNumber(), state.lostNumber()));
+
+    cluster.replicas.stream().filter(it -> !it.isRunning()).forEach(cluster::startReplica);
+    cluster.runForMs(30_000);
+
+    assertRetentionHasPassed(cluster, 1);
   }
 
   @Test
   void retentionPassesTwoSegmentsThatNoReplicaCanSupply() {
-    assertRetentionPassesDamagedSegment(true, 2);
+    assertRetentionHasPassed(recoverFromDamagedDisk(20, true, 2, false), 2);
   }
 
   @Test
   void backfillWaitsWhilePeerHasUnexportedSegmentBelowDamage() {
-    SimulatedLogCluster cluster = recoverFromDamagedDisk(1000, true, 1);
+    SimulatedLogCluster cluster = recoverFromDamagedDisk(1000, true, 1, true);
 
     for (SimulatedReplica replica : cluster.replicas) {
       assertTrue(
@@ -308,15 +316,20 @@ class RetentionFaultTest {
     }
   }
 
-  private static void assertRetentionPassesDamagedSegment(
-      boolean isEveryReplicaRunning, int damagedCount) {
-    SimulatedLogCluster cluster = recoverFromDamagedDisk(20, isEveryReplicaRunning, damagedCount);
+  @Test
+  void peerWithHigherLimitExportsSegmentBelowDamage() {
+    SimulatedLogCluster cluster = recoverFromDamagedDisk(1000, true, 1, false);
 
+    assertTrue(cluster.findLeader().getExportDisk().hasFile(FIRST_NAME));
     for (SimulatedReplica replica : cluster.replicas) {
-      if (replica.isRunning()) {
-        assertTrue(cluster.getStatus(replica).restored(), cluster.getStatus(replica).detail());
-        assertTrue(cluster.getStatus(replica).firstIndex() > 20 * SEGMENT_LENGTH);
-      }
+      assertTrue(cluster.getStatus(replica).restored(), cluster.getStatus(replica).detail());
+    }
+  }
+
+  private static void assertRetentionHasPassed(SimulatedLogCluster cluster, int damagedCount) {
+    for (SimulatedReplica replica : cluster.replicas) {
+      assertTrue(cluster.getStatus(replica).restored(), cluster.getStatus(replica).detail());
+      assertTrue(cluster.getStatus(replica).firstIndex() > 20 * SEGMENT_LENGTH);
     }
     assertTrue(
         cluster.findLeader().getExportDisk().hasFile(LogFiles.getSegmentName(damagedCount + 1L)));
@@ -326,10 +339,14 @@ class RetentionFaultTest {
    * Two disks are lost, and the third is damaged from segment 1 on. The new disks keep 20 segments.
    */
   private static SimulatedLogCluster recoverFromDamagedDisk(
-      int survivorSegmentCount, boolean isEveryReplicaRunning, int damagedCount) {
+      int survivorSegmentCount,
+      boolean isEveryReplicaRunning,
+      int damagedCount,
+      boolean isExportFailing) {
     var cluster = new SimulatedLogCluster(1, 3, createSizeLimit(20));
     MemoryDisk export = cluster.replicas.getFirst().createEmptyDisk();
     cluster.replicas.forEach(replica -> replica.setExportDisk(export));
+    export.setFailing(isExportFailing);
     cluster.replicas.forEach(cluster::startReplica);
     cluster.awaitCommits(100);
     SimulatedReplica survivor = cluster.findLeader();

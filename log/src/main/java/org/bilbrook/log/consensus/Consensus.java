@@ -387,11 +387,14 @@ public final class Consensus implements Agent {
             context.gate().getState() != RecoveryGate.State.CLOSED && !isOtherEpochLeading());
     RetentionState committed = RetentionState.INITIAL;
     RetentionState proposed = committed;
+    long expiredNumber = 0;
     if (context.state().getEpoch().isCommitted() && !isOtherEpochLeading()) {
       committed = context.getConfigurationAt(tail.getCommitPosition()).retention();
-      proposed = createRetentionPlanner().selectState();
+      RetentionPlanner planner = createRetentionPlanner();
+      proposed = planner.selectState();
+      expiredNumber = planner.findMajorityExpiredNumber();
     }
-    storage.retention().setDecision(committed, proposed);
+    storage.retention().setDecision(committed, proposed, expiredNumber);
   }
 
   private RetentionPlanner createRetentionPlanner() {
@@ -485,12 +488,16 @@ public final class Consensus implements Agent {
         election.getElectionCount(),
         describeProblem(leaderName != null),
         leader.describeFollowers(),
-        context.peers().stream()
-            .filter(peer -> peer.report == null && context.getConfiguration().hasMember(peer.name))
-            .map(peer -> peer.name)
-            .toList(),
+        listUnreachableNames(),
         leader.getCommittedConfiguration(),
         leader.describePendingChange());
+  }
+
+  private List<String> listUnreachableNames() {
+    return context.peers().stream()
+        .filter(peer -> peer.report == null && context.getConfiguration().hasMember(peer.name))
+        .map(peer -> peer.name)
+        .toList();
   }
 
   private String describeProblem(boolean hasLeader) {
@@ -526,15 +533,24 @@ public final class Consensus implements Agent {
     }
     Configuration configuration = context.getConfiguration();
     List<String> demotedNames = configuration.listDemotedNames();
+    List<String> absentNames =
+        listUnreachableNames().stream().filter(configuration.listVoterNames()::contains).toList();
+    String remedy =
+        hasLeader || absentNames.isEmpty()
+            ? ""
+            : "start " + absentNames + ", on an empty disk if need be: ";
     if (demotedNames.contains(context.getLocalName())) {
-      return "demoted until a majority of the other replicas promotes it";
+      return remedy + "demoted until a majority of the other replicas promotes it";
     }
     if (!configuration.hasMember(context.getLocalName())) {
       return "not a replica of configuration " + configuration.number();
     }
     return hasLeader || demotedNames.isEmpty()
         ? ""
-        : "waiting for a majority without " + demotedNames.getFirst() + ", which is demoted";
+        : remedy
+            + "waiting for a majority without "
+            + demotedNames.getFirst()
+            + ", which is demoted";
   }
 
   private LogStatus.Role getRole() {

@@ -39,6 +39,7 @@ final class Reconfigurer {
   private @Nullable MemberRequest request;
 
   private long requestDeadlineNs;
+  private List<String> awaitedNames = List.of();
 
   Reconfigurer(
       ConsensusContext context,
@@ -107,7 +108,9 @@ final class Reconfigurer {
       return;
     }
     if (!current.isJoint()) {
-      appendRetention(current, retentionPlanners.get().selectState());
+      RetentionPlanner planner = retentionPlanners.get();
+      appendRetention(current, planner.selectState());
+      logAwaitedNames(planner.listAwaitedNames());
     }
   }
 
@@ -188,6 +191,16 @@ final class Reconfigurer {
     if (!state.equals(current.retention()) && appendConfiguration(current.withRetention(state))) {
       plannedChange = planned == null ? null : planned.withRetention(state);
     }
+  }
+
+  private void logAwaitedNames(List<String> names) {
+    if (!names.isEmpty() && !names.equals(awaitedNames)) {
+      LOGGER.warn(
+          "Retention deletes nothing while {} are absent, because an expired segment is not"
+              + " exported. Start or remove each",
+          names);
+    }
+    awaitedNames = names;
   }
 
   private ChangePlanner createPlanner(Configuration current) {

@@ -11,13 +11,13 @@ import org.bilbrook.log.storage.LogFiles;
 
 /**
  * Selects the next {@link RetentionState}. A segment is released once a majority finds it expired
- * and, if one of those has an export directory, a replica has exported it.
+ * and, if any member may have an export directory, a replica has exported it.
  *
  * @param reports those of the connected replicas in this epoch, with the local one
  */
 record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
   RetentionState selectState() {
-    RetentionState state = current.retention();
+    RetentionState state = current.retention().withNonExporters(listNonExporterNames());
     // A log of an earlier release or epoch has deleted segments without a decision of this epoch.
     long inheritedNumber =
         Math.min(
@@ -30,15 +30,28 @@ record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
     if (expiredNumber <= state.firstRetainedNumber()) {
       return state;
     }
-    if (streamReports()
-        .filter(report -> report.expiredNumber() >= expiredNumber)
-        .allMatch(report -> report.exportedNumber() == RetentionReport.NO_EXPORT)) {
+    if (state.nonExporterNames().size() == current.members().size()) {
       return state.releaseBelow(expiredNumber);
     }
     long exportedNumber = findMax(RetentionReport::exportedNumber);
-    return exportedNumber > state.firstRetainedNumber()
-        ? state.releaseBelow(Math.min(expiredNumber, exportedNumber))
-        : state.recordLoss(Math.min(expiredNumber, findFirstExportableNumber()) - 1);
+    if (exportedNumber > state.firstRetainedNumber()) {
+      return state.releaseBelow(Math.min(expiredNumber, exportedNumber));
+    }
+    // An absent replica may hold the only intact copy.
+    return listAbsentNames().isEmpty()
+        ? state.recordLoss(Math.min(expiredNumber, findMin(RetentionReport::firstIntactNumber)) - 1)
+        : state;
+  }
+
+  /** Returns the absent members that keep an expired segment from being released. */
+  List<String> listAwaitedNames() {
+    long firstNumber = selectState().firstRetainedNumber();
+    boolean isExportPossible =
+        findMax(RetentionReport::exportedNumber) != RetentionReport.NO_EXPORT
+            && findMin(RetentionReport::firstIntactNumber) <= firstNumber;
+    return findMajorityExpiredNumber() > firstNumber && !isExportPossible
+        ? listAbsentNames()
+        : List.of();
   }
 
   /**
@@ -59,23 +72,8 @@ record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
     }
   }
 
-  /**
-   * Returns the first retained segment that a replica may have intact. While a replica is absent,
-   * only a segment that is known to be damaged is passed, because a missing range is probably on
-   * that replica. It exports its own copies when it returns.
-   */
-  private long findFirstExportableNumber() {
-    long firstNumber = current.retention().firstRetainedNumber();
-    long intactNumber = findMin(RetentionReport::firstIntactNumber);
-    if (listAbsentNames().isEmpty()) {
-      return intactNumber;
-    }
-    return streamReports().anyMatch(report -> report.firstDamagedNumber() == firstNumber)
-        ? Math.min(intactNumber, firstNumber + 1)
-        : firstNumber;
-  }
-
-  private long findMajorityExpiredNumber() {
+  /** Returns the number below which a majority finds the segments expired. */
+  long findMajorityExpiredNumber() {
     long[] numbers =
         reports.stream()
             .filter(report -> current.coreNames().contains(report.name()))
@@ -84,6 +82,19 @@ record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
             .toArray();
     int index = numbers.length - current.newVoters().quorumSize();
     return index < 0 ? 0 : numbers[index];
+  }
+
+  /** A connected member's report replaces what the log knows of it. */
+  private List<String> listNonExporterNames() {
+    Stream<String> connectedNames =
+        reports.stream()
+            .filter(it -> it.storage().retention().exportedNumber() == RetentionReport.NO_EXPORT)
+            .map(ReplicaReport::name)
+            .filter(current::hasMember);
+    return Stream.concat(
+            connectedNames,
+            listAbsentNames().stream().filter(current.retention().nonExporterNames()::contains))
+        .toList();
   }
 
   private List<String> listAbsentNames() {

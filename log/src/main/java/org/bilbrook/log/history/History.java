@@ -33,6 +33,11 @@ public final class History implements SegmentReader.Range {
   /** The segments on disk that a gap separates from the first complete one. */
   private final NavigableSet<Long> olderNumbers = new TreeSet<>();
 
+  /**
+   * The undamaged segments that a snapshot installation set aside, until the backfill tries them.
+   */
+  private final NavigableSet<Long> unverifiedNumbers = new TreeSet<>();
+
   /** The tail's base when the directory was listed; an installed snapshot changes the base. */
   private volatile long listedBaseNumber = -1;
 
@@ -126,6 +131,14 @@ public final class History implements SegmentReader.Range {
     olderNumbers.clear();
     long firstNumber = LogFiles.findRunStart(disk, baseNumber);
     LogFiles.visitSegmentNumbers(disk, firstNumber, olderNumbers::add);
+    unverifiedNumbers.clear();
+    for (long number : UnverifiedSegments.listSegmentNumbers(disk)) {
+      String name = LogFiles.getSegmentName(number) + Snapshot.UNVERIFIED_SUFFIX;
+      if (getBuffer().readFile(disk, name, 0, tail.getSegmentLength())
+          && getBuffer().findLastChecksum(number).isPresent()) {
+        unverifiedNumbers.add(number);
+      }
+    }
     extendCompleteRange(firstNumber);
     listedBaseNumber = baseNumber;
     return true;
@@ -194,6 +207,16 @@ public final class History implements SegmentReader.Range {
     return segmentNumber < retention.firstRetainedNumber();
   }
 
+  /** Returns the first segment that the log requires on every replica. */
+  long getFirstUnreleasedNumber() {
+    return retention.firstRetainedNumber();
+  }
+
+  /** Records that the backfill has used or rejected the unverified copy of a segment. */
+  void removeUnverifiedSegment(long segmentNumber) {
+    unverifiedNumbers.remove(segmentNumber);
+  }
+
   /** Returns the last segment that the log records as lost, or -1. */
   long getLostNumber() {
     return retention.lostNumber();
@@ -212,6 +235,10 @@ public final class History implements SegmentReader.Range {
             olderNumbers.ceiling(firstNumber), Math.max(firstNumber, firstCompleteNumber));
     while (damagedNumbers.contains(intactNumber)) {
       intactNumber++;
+    }
+    Long unverifiedNumber = unverifiedNumbers.ceiling(firstNumber);
+    if (unverifiedNumber != null && unverifiedNumber < firstCompleteNumber) {
+      intactNumber = Math.min(intactNumber, unverifiedNumber);
     }
     return new RetentionReport(
         expiredNumber,

@@ -11,18 +11,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reports which segments exceed this replica's limits, and exports them. It deletes one only if the
- * log has released it, and this replica has exported it or has no export directory.
+ * Reports which segments exceed this replica's limits, and exports those and the ones that a
+ * majority finds expired. It deletes one only if the log has released it, and this replica has
+ * exported it or has no export directory.
  */
 public final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
 
-  private record Decision(RetentionState committed, RetentionState proposed) {}
+  private record Decision(RetentionState committed, RetentionState proposed, long expiredNumber) {}
 
   private final LogSettings settings;
   private final @Nullable SegmentExporter exporter;
-  private volatile Decision decision = new Decision(RetentionState.INITIAL, RetentionState.INITIAL);
-  private volatile RetentionReport report = RetentionReport.UNLISTED;
+  private volatile Decision decision =
+      new Decision(RetentionState.INITIAL, RetentionState.INITIAL, 0);
+  private volatile RetentionReport report;
   private @Nullable SegmentAges ages;
   private @Nullable Export export;
 
@@ -34,6 +36,7 @@ public final class Retention {
   public Retention(LogSettings settings, @Nullable SegmentExporter exporter) {
     this.settings = settings;
     this.exporter = exporter;
+    report = RetentionReport.createUnlisted(exporter != null);
   }
 
   /** Thread-safe. */
@@ -46,9 +49,10 @@ public final class Retention {
    *
    * @param proposed what a leader would log next. It applies on a full disk, which can store no
    *     record until a segment is deleted
+   * @param expiredNumber a majority finds the lower segments expired
    */
-  public void setDecision(RetentionState committed, RetentionState proposed) {
-    decision = new Decision(committed, proposed);
+  public void setDecision(RetentionState committed, RetentionState proposed, long expiredNumber) {
+    decision = new Decision(committed, proposed, expiredNumber);
   }
 
   void startAging(HistoryContext context) {
@@ -73,10 +77,7 @@ public final class Retention {
                 && isReleased
                 && oldestNumber < history.getFirstRetainedNumber()
                 && (settings.retentionAgeNs() > 0 || settings.retentionBytes() > 0));
-    if (!isExpired) {
-      return Progress.WAITING;
-    }
-    if (isReleased && (exporter == null || isExported(oldestNumber))) {
+    if (isExpired && isReleased && (exporter == null || isExported(oldestNumber))) {
       LOGGER.info("Retention deletes {}", LogFiles.getSegmentName(oldestNumber));
       history.removeOldestSegment();
       SegmentAllocator.recycleSegment(context.disk(), oldestNumber);
@@ -85,8 +86,12 @@ public final class Retention {
     // The export grows upwards from the start of the retained range, which the backfill reaches
     // last.
     if (exporter != null && export == null && history.isReleased(oldestNumber - 1)) {
-      long number = isExported(oldestNumber) ? endExportedNumber : oldestNumber;
-      if ((number == oldestNumber || number < expiredNumber) && history.hasIntactSegment(number)) {
+      long firstNumber = isExpired ? oldestNumber : history.getFirstUnreleasedNumber();
+      long number = isExported(firstNumber) ? endExportedNumber : firstNumber;
+      boolean isDue =
+          (isExpired && number == oldestNumber)
+              || number < Math.max(expiredNumber, decision.expiredNumber);
+      if (isDue && history.hasIntactSegment(number)) {
         export = exporter.startExport(number, history.findLastChecksum(number));
       }
     }

@@ -10,8 +10,8 @@ package org.bilbrook.log.history;
  * @param releasedNumber lower segments are not part of this replica's copy of the log
  * @param oldestNumber the lowest segment on disk
  * @param firstCompleteNumber no segment is missing from this one on
- * @param firstIntactNumber the first of the retained range that is on disk and not known to be
- *     damaged
+ * @param firstIntactNumber the first of the retained range that is on disk, even unverified, and
+ *     not known to be damaged
  * @param firstDamagedNumber the first of the retained range that awaits repair, or -1
  * @param unavailableNumber the segment that this replica needs, if every peer has answered without
  *     an intact copy; or -1
@@ -28,5 +28,7 @@ public record RetentionReport(
   public static final long NO_EXPORT = -1;
 
   /** Before the directory is listed. It claims every segment, so it permits no decision. */
-  public static final RetentionReport UNLISTED = new RetentionReport(0, 0, 0, 0, 0, 0, -1, -1);
+  public static RetentionReport createUnlisted(boolean hasExport) {
+    return new RetentionReport(0, hasExport ? 0 : NO_EXPORT, 0, 0, 0, 0, -1, -1);
+  }
 }

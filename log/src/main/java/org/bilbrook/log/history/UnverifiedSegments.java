@@ -1,6 +1,7 @@
 package org.bilbrook.log.history;
 
 import java.util.ArrayList;
+import java.util.List;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.SegmentBuffer;
 import org.bilbrook.log.storage.Snapshot;
@@ -22,17 +23,30 @@ final class UnverifiedSegments {
     segmentLength = context.segmentLength();
   }
 
+  static List<Long> listSegmentNumbers(Disk disk) {
+    var numbers = new ArrayList<Long>();
+    disk.visitNames(
+        name -> {
+          if (name.endsWith(Snapshot.UNVERIFIED_SUFFIX)) {
+            numbers.add(LogFiles.parseSegmentNumber(name.replace(Snapshot.UNVERIFIED_SUFFIX, "")));
+          }
+        });
+    return numbers;
+  }
+
   /** Returns the segment to the log if it ends in {@code lastChecksum}, and whether it did. */
   boolean adoptSegment(long segmentNumber, int lastChecksum) {
     String name = LogFiles.getSegmentName(segmentNumber);
     SegmentBuffer buffer = history.getBuffer();
     if (!buffer.readFile(disk, name + Snapshot.UNVERIFIED_SUFFIX, 0, segmentLength)
         || !buffer.verifySegment(segmentNumber, lastChecksum)) {
+      history.removeUnverifiedSegment(segmentNumber);
       return false;
     }
     history.checkPredecessor(segmentNumber);
     disk.renameFile(name + Snapshot.UNVERIFIED_SUFFIX, name);
     history.addSegment(segmentNumber);
+    history.removeUnverifiedSegment(segmentNumber);
     return true;
   }
 
@@ -43,18 +57,15 @@ final class UnverifiedSegments {
     if (history.isBackfilling()) {
       isCleanupDue = true;
     } else if (isCleanupDue) {
-      var names = new ArrayList<String>();
-      disk.visitNames(
-          name -> {
-            if (name.endsWith(Snapshot.UNVERIFIED_SUFFIX)
-                && LogFiles.parseSegmentNumber(name.replace(Snapshot.UNVERIFIED_SUFFIX, ""))
-                    > history.getLostNumber()) {
-              names.add(name);
-            }
-          });
+      List<Long> numbers = listSegmentNumbers(disk);
       // Another installation may have begun during the listing.
       if (!history.isBackfilling()) {
-        names.forEach(disk::deleteFile);
+        for (long number : numbers) {
+          if (number > history.getLostNumber()) {
+            disk.deleteFile(LogFiles.getSegmentName(number) + Snapshot.UNVERIFIED_SUFFIX);
+            history.removeUnverifiedSegment(number);
+          }
+        }
         isCleanupDue = false;
       }
     }

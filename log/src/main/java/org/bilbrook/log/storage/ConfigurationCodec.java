@@ -44,6 +44,7 @@ public final class ConfigurationCodec {
       }
       output.writeLong(configuration.retention().firstRetainedNumber());
       output.writeLong(configuration.retention().lostNumber());
+      writeNames(output, configuration.retention().nonExporterNames());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -68,7 +69,12 @@ public final class ConfigurationCodec {
       for (int count = input.readUnsignedShort(); count > 0; count--) {
         members.add(new Member(input.readUTF(), readAddress(input), readAddress(input)));
       }
-      var retention = new RetentionState(input.readLong(), input.readLong());
+      // 0.4.0 omits the trailing names, and ignores them.
+      var retention =
+          new RetentionState(
+              input.readLong(),
+              input.readLong(),
+              input.available() > 0 ? readNames(input) : List.of());
       return new Configuration(
           number, fenceNumber, oldVoters, newVoters, coreNames, members, retiredNames, retention);
     } catch (IOException | IllegalArgumentException e) {

@@ -116,6 +116,6 @@ class RecoveryGateTest {
         false,
         false,
         false,
-        new StorageHealth(true, false, -1, RetentionReport.UNLISTED));
+        new StorageHealth(true, false, -1, RetentionReport.createUnlisted(true)));
   }
 }

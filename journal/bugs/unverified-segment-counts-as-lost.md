@@ -1,0 +1,17 @@
+# The only undamaged copy of a segment was recorded as lost
+
+Fixed. Found by an independent model tester of the log.
+
+**Symptom.** A replica crashed at the end of a segment, and both other copies were damaged. After its return, 32,980 acknowledged orders were only in a `*.unverified` file that nothing read.
+
+**Cause.** The leader passed a damaged segment while a replica was absent, and relied on that replica to export its own copy later. But a snapshot installation sets that copy aside, and only the backfill verifies it,
+which ends at the first retained segment. An absent replica without an export directory would simply have deleted its copy.
+
+**Fix.** A loss is recorded only while every member answers, which removes a special case. A replica's report counts an undamaged unverified file as intact until its backfill has tried it.
+
+**Failed attempt.** Counting every unverified file stopped retention for good below two lost segments, because a wiped replica's preallocated files have that suffix too.
+
+**Cost.** With a segment damaged on every running replica and another replica down, retention waits until that one is started or removed. `retentionPassesUnavailableSegmentWhileReplicaIsDown` asserted the opposite, and is replaced by
+`retentionPassesUnavailableSegmentOnceAbsentReplicaHasAnswered`.
+
+**Test.** `RequiredExportTest.exportsOnlyCopyThatSnapshotInstallationSetAside`.
