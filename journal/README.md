@@ -54,6 +54,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Epochs and the cluster's identity in the log](log-epochs.md)
 - [A running hash and an epoch in every batch](history-hash.md)
 - [Lineages, witnesses and commit receipts](rollback-witnesses.md)
+- [Telling a cluster from a copy of it](cluster-sites.md)
 - [Replication over several flows](replication-flows.md)
 - [How segments are written](segment-writes.md)
 - [Every segment repeats its model and the firm registry](segment-context.md)

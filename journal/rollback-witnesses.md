@@ -46,7 +46,7 @@ fields between ingress and replica are gone.
 | | **A second PEM block in each ingress's key file** | `certificate` writes it, so the upgrade needs no new command. An ingress without it trades, and warns |
 
 A receipt of a later epoch reveals a return to its parent epoch. That would let a firm halt production with a receipt from a restore
-drill that uses the same certificates, so the rule applies only if the replicas' addresses are the same.
+drill that uses the same certificates, so the rule applies only within one [site](cluster-sites.md).
 
 ## Cost
 

@@ -31,10 +31,12 @@
 
   <sbe:message name="LineageReport" id="6" description="Subscriber to every replica: before RegistrySubscription, and whenever it has added a lineage">
     <data name="lineages" id="1" type="bytes" description="In the order in which their epochs began"/>
+    <data name="sites" id="2" type="bytes" description="Absent before 0.5.0. The site of each epoch"/>
   </sbe:message>
 
   <sbe:message name="LineageUpdate" id="7" description="Leader to subscriber, every 50 ms while it commits">
     <field name="epoch" id="2" type="int64" description="As in RegistryUpdate"/>
+    <field name="siteId" id="3" type="int64" description="Absent before 0.5.0"/>
     <data name="lineage" id="1" type="bytes" description="Only the last span if the connection's previous update had the same leadership"/>
   </sbe:message>
 

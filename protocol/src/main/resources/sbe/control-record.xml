@@ -73,6 +73,7 @@
     <field name="leadershipId" id="1" type="int64" description="Random and positive"/>
     <field name="logEpoch" id="2" type="int64"/>
     <field name="publicEpoch" id="3" type="int64" description="The epoch in batches and logons. After an upgrade from 0.1.0 it is random, and differs from logEpoch"/>
+    <field name="siteId" id="4" type="int64" description="Absent before 0.5.0. Differs between a cluster and a restore of it at other addresses"/>
   </sbe:message>
   <sbe:message name="LineageRecord" id="71" sinceVersion="4" description="Only in a snapshot, after the last LeadershipRecord">
     <data name="lineage" id="1" type="bytes"/>

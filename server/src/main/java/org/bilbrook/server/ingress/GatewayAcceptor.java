@@ -22,6 +22,7 @@ import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.limits.ConnectionBudget;
+import org.bilbrook.server.node.witness.WitnessStore.ReceiptVerdict;
 import org.bilbrook.transport.Acceptor;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
@@ -33,7 +34,12 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private static final int MAX_ANONYMOUS_COUNT = 4096;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
+  private record Rejection(DisconnectCode code, String reason) {}
+
   private final SequencedMap<Connection, Long> anonymousSinceNs = new LinkedHashMap<>();
+
+  /** The final rejection of each {@code Standby} whose connection may still bring a receipt. */
+  private final Map<Connection, Rejection> deferredRejections = new HashMap<>();
 
   /** The start of the TLS handshake of each open connection. */
   private final Map<Connection, Long> openTimesNs = new HashMap<>();
@@ -108,7 +114,10 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
         return;
       }
       String reason = "no logon within " + LOGON_TIMEOUT_SECONDS + " s";
-      rejectConnection(oldest.getKey(), DisconnectCode.TIMEOUT, reason);
+      Rejection rejection =
+          deferredRejections.getOrDefault(
+              oldest.getKey(), new Rejection(DisconnectCode.TIMEOUT, reason));
+      rejectConnection(oldest.getKey(), rejection.code, rejection.reason);
     }
   }
 
@@ -164,6 +173,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   @Override
   public void onClosed(Connection connection, String reason) {
     standbys.remove(connection);
+    deferredRejections.remove(connection);
     openTimesNs.remove(connection);
     if (anonymousSinceNs.remove(connection) != null) {
       monitor.recordClosed(connection.getRemoteAddress(), reason, clock.nanoTime());
@@ -184,12 +194,15 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private void acceptLogon(Connection connection, Logon logon, long nowNs) {
     // A delayed first logon must not fence a later client, so it has its connection's time.
     long connectTimeNs = logon.isReconnect() ? nowNs : openTimesNs.getOrDefault(connection, nowNs);
-    Firm firm = authorizeGateway(connection, logon, nowNs);
-    if (firm != null && !receipts.checkReceipt(logon)) {
+    // The receipt comes first, because a rollback may have erased the token, role or firm.
+    ReceiptVerdict verdict = receipts.checkReceipt(logon);
+    if (verdict == ReceiptVerdict.CONTRADICTING) {
       String reason = "the receipt of " + logon + " proves a commit that the log lacks";
       rejectConnection(connection, DisconnectCode.UNAVAILABLE, reason);
-    } else if (firm != null) {
-
+      return;
+    }
+    Firm firm = authorizeGateway(connection, logon, verdict == ReceiptVerdict.UNDECIDED, nowNs);
+    if (firm != null) {
       standbys.remove(connection);
       connection.setMaxMessageLength(GatewayMessages.MAX_FRAME_LENGTH);
       connection.setHandler(
@@ -210,7 +223,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   }
 
   private void acceptStandby(Connection connection, StandbyRequest request, long nowNs) {
-    Firm firm = authorizeGateway(connection, request, nowNs);
+    Firm firm = authorizeGateway(connection, request, false, nowNs);
     if (firm != null) {
       connection.setHandler(this);
       connection.setMaxMessageLength(GatewayMessages.MAX_LOGON_LENGTH);
@@ -218,9 +231,13 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     }
   }
 
-  /** Returns the gateway's firm, or rejects the connection and returns null. */
+  /**
+   * Returns the gateway's firm, or rejects the connection and returns null.
+   *
+   * @param hasLaterReceipt whether the gateway has proved a commit that this ingress has not seen
+   */
   private @Nullable Firm authorizeGateway(
-      Connection connection, GatewayIdentity identity, long nowNs) {
+      Connection connection, GatewayIdentity identity, boolean hasLaterReceipt, long nowNs) {
     if (unavailableReason != null) {
       rejectConnection(connection, DisconnectCode.UNAVAILABLE, unavailableReason);
       return null;
@@ -233,7 +250,8 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     if (firm == null) {
       String reason =
           "firm " + identity.firmName() + " is unknown or revoked, or the token is wrong";
-      rejectCredentials(connection, DisconnectCode.NOT_AUTHENTICATED, reason);
+      rejectCredentials(
+          connection, identity, DisconnectCode.NOT_AUTHENTICATED, reason, hasLaterReceipt);
       return null;
     }
     FirmRole role = identity.isPublisher() ? FirmRole.PUBLISHER : FirmRole.GATEWAY;
@@ -241,7 +259,8 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       String reason =
           "firm %s has roles %s and gateways %s, but logs on as %s %d"
               .formatted(firm.name(), firm.roles(), firm.gatewayIds(), role, identity.gatewayId());
-      rejectCredentials(connection, DisconnectCode.NOT_AUTHORIZED, reason);
+      rejectCredentials(
+          connection, identity, DisconnectCode.NOT_AUTHORIZED, reason, hasLaterReceipt);
       return null;
     }
     // A Standby message has paid for the logon that follows it.
@@ -254,20 +273,34 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       return null;
     }
     anonymousSinceNs.remove(connection);
+    deferredRejections.remove(connection);
     endpoints.addConnection(connection, identity.gatewayId());
     budget.recordLogon(connection.getRemoteAddress(), firm.name(), nowNs);
     return firm;
   }
 
-  /** {@code code} is final, so only an ingress with a current registry may send it. */
-  private void rejectCredentials(Connection connection, DisconnectCode code, String reason) {
-    if (hasLeader && !registry.get().isStale()) {
-      rejectConnection(connection, code, reason);
-    } else {
+  /**
+   * {@code code} is final, so only an ingress with a current registry may send it, and only after
+   * it has read the client's receipt. A client sends that in the {@code Logon} that follows the
+   * first {@code ServerStatus}.
+   */
+  private void rejectCredentials(
+      Connection connection,
+      GatewayIdentity identity,
+      DisconnectCode code,
+      String reason,
+      boolean hasLaterReceipt) {
+    if (!hasLeader || hasLaterReceipt || registry.get().isStale()) {
       rejectConnection(
           connection,
           DisconnectCode.UNAVAILABLE,
           reason + "; the ingress is cut off, so its list of firms may be out of date");
+    } else if (identity instanceof StandbyRequest
+        && anonymousSinceNs.containsKey(connection)
+        && deferredRejections.putIfAbsent(connection, new Rejection(code, reason)) == null) {
+      replies.sendEmptyServerStatus(connection);
+    } else {
+      rejectConnection(connection, code, reason);
     }
   }
 
@@ -277,6 +310,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
 
   private void rejectConnection(Connection connection, DisconnectCode code, String reason) {
     anonymousSinceNs.remove(connection);
+    deferredRejections.remove(connection);
     if (code == DisconnectCode.UNAVAILABLE) {
       budget.refundConnection(connection.getRemoteAddress(), clock.nanoTime());
     }

@@ -12,8 +12,9 @@ import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.NodeMetrics;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.ReplicaLinks;
+import org.bilbrook.server.node.topology.Sites;
+import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -51,11 +52,8 @@ public final class IngressService {
       byte[] secret = new CertificateStore(context.getCluster()).loadReceiptKey(name);
       context.addStatus("issues_receipts", () -> secret != null);
       if (secret != null) {
-        List<String> replicaAddresses =
-            context.getCluster().getNodes(NodeRole.REPLICA).stream()
-                .map(replica -> replica.host() + ":" + replica.ports().basePort())
-                .toList();
-        return new ReceiptKey(secret, replicaAddresses.hashCode());
+        return new ReceiptKey(
+            secret, Sites.deriveInitialSiteId(Topology.fromCluster(context.getCluster())));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -9,6 +9,7 @@ import org.bilbrook.protocol.sbe.gateway.ReceiptEncoder;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bilbrook.server.node.witness.WitnessStore;
+import org.bilbrook.server.node.witness.WitnessStore.ReceiptVerdict;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +36,14 @@ public final class ReceiptIssuer {
   }
 
   /**
-   * Passes the receipt of {@code logon} on as evidence, and returns false if it contradicts the
-   * log.
+   * Passes the receipt of {@code logon} on as evidence. It authenticates itself, so the logon need
+   * not pass any check first.
    *
    * @throws FormatException if the receipt is not authentic
    */
-  boolean checkReceipt(Logon logon) {
+  ReceiptVerdict checkReceipt(Logon logon) {
     Lineage lineage = key == null ? null : key.openReceipt(logon.receipt());
-    return lineage == null || store.recordReceipt(logon.gatewayId(), lineage);
+    return lineage == null ? ReceiptVerdict.CONSISTENT : store.recordReceipt(lineage);
   }
 
   private static DirectBuffer encodeMessage(String receipt) {

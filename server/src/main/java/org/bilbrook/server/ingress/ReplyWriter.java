@@ -168,6 +168,13 @@ final class ReplyWriter {
     sendServerStatus(connection);
   }
 
+  /** Sends a status without progress, at which a client that has no session logs on. */
+  void sendEmptyServerStatus(Connection connection) {
+    scratch.setMemory(
+        0, GatewayMessages.HEADER_LENGTH + ServerStatusEncoder.BLOCK_LENGTH, (byte) 0);
+    connection.send(scratch, 0, serverStatus.wrapAndApplyHeader(scratch, 0, headerEncoder).limit());
+  }
+
   private void sendServerStatus(Connection connection) {
     progress.encode(serverStatus.wrapAndApplyHeader(scratch, 0, headerEncoder).progress());
     connection.send(scratch, 0, serverStatus.limit());

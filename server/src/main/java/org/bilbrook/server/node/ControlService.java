@@ -48,10 +48,13 @@ public final class ControlService {
       runtime.addStatus(RegistrySubscriber.STATUS_SECTION, subscriber::getUnreachableReplicas);
       runtime.addReadinessCheck("firm registry is loaded", () -> registry.get().isLoaded());
     } else {
-      var publisher = new RegistryPublisher(store, registry, network.getClock());
+      var publisher =
+          new RegistryPublisher(store, registry, runtime.getTopology(), network.getClock());
       nodeHandler =
           AdminAcceptor.createNodeHandler(
-              publisher, Objects.requireNonNull(topologyService.publisher()));
+              publisher,
+              Objects.requireNonNull(topologyService.publisher()),
+              runtime.getTopology());
       registryAgent = publisher;
       RegistryCommands.addCommands(runtime.getDispatcher(), store, runtime.getMarketClock());
     }
@@ -62,7 +65,7 @@ public final class ControlService {
     network.listen(
         node.getBindAddress(node.ports().getAdminPort()),
         Security.forMutualServer(runtime.getTlsMaterial()),
-        new AdminAcceptor(runtime.getDispatcher(), nodeHandler, runtime.getTopology()));
+        new AdminAcceptor(runtime.getDispatcher(), nodeHandler));
     List<Agent> agents = new ArrayList<>(List.of(runtime.getDispatcher(), registryAgent));
     agents.addAll(topologyService.getAgents());
     runtime.startEventLoop("control", network, IdlePolicy.BLOCKING, agents);

@@ -199,7 +199,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     long nowNs = getNowNs();
     services.marketClock().advanceTo(state.getHorizonNs());
     publishCommittedHash();
-    identity = LeadershipIdentity.drawIdentity(state, services.log(), services.random());
+    publishTopology(getPublicEpoch());
+    long siteId = topology.selectSiteId(state.getLineage().siteId());
+    identity = LeadershipIdentity.drawIdentity(state, services.log(), siteId, services.random());
     services.distributor().setEpoch(identity.publicEpoch());
     services.distributor().onLeadershipGained(term, state.getNextBatchNumber() - 1);
     models.onLeadershipGained();
@@ -261,6 +263,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   @Override
   public boolean verifyLineages(String witnessName, List<Lineage> lineages) {
     return rollbackDetector.verifyReport(witnessName, lineages);
+  }
+
+  @Override
+  public boolean verifyNonMemberLineages(String witnessName, List<Lineage> lineages) {
+    return rollbackDetector.verifyNonMemberReport(witnessName, lineages);
   }
 
   @Override
@@ -370,9 +377,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
             ? RestorePoint.findCurrent(state, services.log())
             : leadership.getHaltSwitch().getRestorePoint());
     long epoch = getPublicEpoch();
-    if (topology.publishTopology(epoch, state.getTopology())) {
-      handlers.forEach(SourceHandler::checkSourceId);
-    }
+    publishTopology(epoch);
     boolean isConfirmed = cause != HaltCause.RESTORE;
     if (history.epoch() != epoch || history.isConfirmed() != isConfirmed) {
       history = new History(epoch, isConfirmed);
@@ -389,6 +394,13 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       cause = HaltCause.NO_PUBLISHER;
     }
     counters.haltCause.setRelease(cause);
+  }
+
+  private void publishTopology(long epoch) {
+    boolean isOfEarlierEpoch = LeadershipIdentity.isOfEarlierEpoch(state, services.log());
+    if (topology.publishTopology(epoch, state.getTopology(), isOfEarlierEpoch)) {
+      handlers.forEach(SourceHandler::checkSourceId);
+    }
   }
 
   private void sendHeartbeats(long nowNs) {

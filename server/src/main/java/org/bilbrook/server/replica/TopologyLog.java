@@ -9,8 +9,10 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.topology.Member;
+import org.bilbrook.server.node.topology.Sites;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.node.topology.TopologyCodec;
+import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.replica.session.SourceLink;
 import org.bilbrook.server.replica.state.ControlWriter;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,11 @@ final class TopologyLog {
   private final List<PendingChange> pendingChanges = new ArrayList<>();
   private Topology appliedTopology;
   private long appliedEpoch;
+
+  /** The last topology in the log. {@link #appliedTopology} relocates one of an earlier epoch. */
+  private Topology loggedTopology = Topology.EMPTY;
+
+  private boolean isOfEarlierEpoch;
 
   /** The leader's topology with all of its changes, committed or not. */
   private Topology proposedTopology;
@@ -56,13 +63,25 @@ final class TopologyLog {
         : member.getSourceId(Math.floorMod(announcedId, ClusterConfig.MAX_THREAD_COUNT));
   }
 
-  /** Publishes the topology of the applied log, and returns whether it has changed. */
+  /**
+   * Publishes the topology of the applied log, and returns whether it has changed.
+   *
+   * @param isEarlierEpoch whether the applied log ends before a restore or a forced recovery
+   */
   @SuppressWarnings("ReferenceEquality") // The state replaces the instance at each change.
-  boolean publishTopology(long epoch, Topology logged) {
-    Topology topology = logged.version() == 0 ? fileTopology : logged;
-    if (live == null || (topology == appliedTopology && epoch == appliedEpoch)) {
+  boolean publishTopology(long epoch, Topology logged, boolean isEarlierEpoch) {
+    if (live == null
+        || (logged == loggedTopology
+            && epoch == appliedEpoch
+            && isEarlierEpoch == isOfEarlierEpoch)) {
       return false;
     }
+    loggedTopology = logged;
+    isOfEarlierEpoch = isEarlierEpoch;
+    Topology topology =
+        logged.version() == 0
+            ? fileTopology
+            : isEarlierEpoch ? Sites.relocateMembers(logged, fileTopology) : logged;
     logChanges(topology);
     appliedTopology = topology;
     appliedEpoch = epoch;
@@ -71,13 +90,30 @@ final class TopologyLog {
     return true;
   }
 
+  /**
+   * Returns the site of a leadership that continues the published log, whose last leadership has
+   * {@code loggedSiteId}.
+   */
+  long selectSiteId(long loggedSiteId) {
+    Topology logged = loggedTopology.version() == 0 ? fileTopology : loggedTopology;
+    long siteId =
+        loggedSiteId == Lineage.UNKNOWN_SITE_ID ? Sites.deriveInitialSiteId(logged) : loggedSiteId;
+    return isOfEarlierEpoch && live != null
+        ? Sites.selectRestoredSiteId(siteId, logged, fileTopology)
+        : siteId;
+  }
+
   boolean isDrained(String name) {
     return appliedTopology.isDrained(name);
   }
 
   void onLeadershipGained() {
-    proposedTopology = appliedTopology;
     writtenVersion = appliedTopology.version();
+    // The epoch's first entry logs the relocation, so that no later state has the old addresses.
+    proposedTopology =
+        isOfEarlierEpoch && writtenVersion > 0
+            ? appliedTopology.withVersion(writtenVersion + 1)
+            : appliedTopology;
   }
 
   void onLeadershipLost() {

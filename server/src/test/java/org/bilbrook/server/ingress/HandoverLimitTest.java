@@ -114,7 +114,8 @@ class HandoverLimitTest {
     fixture.runMilliseconds(20);
     var third = new RawGateway(fixture);
     third.sendMessage(RawGateway.createStandby(0));
-    fixture.runMilliseconds(5);
+    // The rejection waits for a Logon, which may have a receipt, until the logon timeout.
+    fixture.runMilliseconds(5100);
 
     assertEquals(DisconnectCode.UNAVAILABLE, first.disconnectCode);
     assertEquals(DisconnectCode.NOT_AUTHENTICATED, second.disconnectCode);

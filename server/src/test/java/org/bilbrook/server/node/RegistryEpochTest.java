@@ -16,6 +16,7 @@ import org.bilbrook.server.node.admin.SubscriberFixture;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
@@ -101,7 +102,9 @@ class RegistryEpochTest {
     store.isLeader = isLeader;
     NodeConfig replica = replicas.get(index);
     SimulatedNetwork network = simulation.createNetwork(replica.name());
-    var publisher = new RegistryPublisher(store, new RegistryHolder(), network.getClock());
+    var publisher =
+        new RegistryPublisher(
+            store, new RegistryHolder(), () -> Topology.EMPTY, network.getClock());
     network.listen(
         replica.getAddress(replica.ports().getAdminPort()), Security.PLAIN, _ -> publisher);
     network.addAgent(publisher);

@@ -144,11 +144,14 @@ final class ReplicaHost extends ServiceHost {
 
   private void startRegistryPublisher() {
     SimulatedNetwork network = createNetwork();
-    var publisher = new RegistryPublisher(sequencer, new RegistryHolder(), network.getClock());
+    var publisher =
+        new RegistryPublisher(
+            sequencer, new RegistryHolder(), getContext().getTopology(), network.getClock());
     var topologyService = TopologyService.create(getContext(), network, sequencer);
     topologyService.getAgents().forEach(network::addAgent);
     ConnectionHandler nodeHandler =
-        AdminAcceptor.createNodeHandler(publisher, topologyService.publisher());
+        AdminAcceptor.createNodeHandler(
+            publisher, topologyService.publisher(), getContext().getTopology());
     network.listen(
         config.getBindAddress(config.ports().getAdminPort()),
         Security.forMutualServer(getContext().getTlsMaterial()),

@@ -15,7 +15,7 @@ import org.bilbrook.transport.SimulatedNetwork;
 
 /** An ingress or a relay; also the base of a replica. */
 class ServiceHost extends SimulatedHost {
-  final NodeConfig config;
+  NodeConfig config;
 
   /** The data directory of an ingress or a relay. */
   final MemoryDisk dataDisk = new MemoryDisk(new Random(0), () -> 0);

@@ -19,23 +19,26 @@ public final class AdminAcceptor implements Acceptor {
 
   private final CommandDispatcher dispatcher;
   private final @Nullable ConnectionHandler nodeHandler;
-  private final Supplier<Topology> topology;
 
   /** Creates an acceptor; {@code nodeHandler} is null unless this node is a replica. */
-  public AdminAcceptor(
-      CommandDispatcher dispatcher,
-      @Nullable ConnectionHandler nodeHandler,
-      Supplier<Topology> topology) {
+  public AdminAcceptor(CommandDispatcher dispatcher, @Nullable ConnectionHandler nodeHandler) {
     this.dispatcher = dispatcher;
     this.nodeHandler = nodeHandler;
-    this.topology = topology;
   }
 
   /** Returns a handler that passes a node's connection to the publisher for its first message. */
   public static ConnectionHandler createNodeHandler(
-      RegistryPublisher registryPublisher, TopologyPublisher topologyPublisher) {
+      RegistryPublisher registryPublisher,
+      TopologyPublisher topologyPublisher,
+      Supplier<Topology> topology) {
     var codec = new AdminCodec();
     return (connection, buffer, offset, length, receiveTimeNs) -> {
+      if (!topology.get().hasName(String.valueOf(connection.getPeerName()))) {
+        registryPublisher
+            .getNonMemberHandler()
+            .onMessage(connection, buffer, offset, length, receiveTimeNs);
+        return;
+      }
       boolean isAnnouncement =
           codec.readHeader(buffer, offset, length) == NodeAnnouncementDecoder.TEMPLATE_ID;
       if (!topologyPublisher.admitConnection(connection, isAnnouncement)) {
@@ -53,9 +56,7 @@ public final class AdminAcceptor implements Acceptor {
     if (CertificateStore.ADMIN_NAME.equals(peerName)) {
       return dispatcher;
     }
-    if (nodeHandler != null
-        && peerName != null
-        && (topology.get().findMember(peerName) != null || topology.get().isRemoved(peerName))) {
+    if (nodeHandler != null && peerName != null) {
       return nodeHandler;
     }
     LOG.warn(

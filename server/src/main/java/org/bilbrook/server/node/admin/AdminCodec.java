@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.admin;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.sbe.admin.CommandReplyEncoder;
 import org.bilbrook.protocol.sbe.admin.CommandRequestEncoder;
 import org.bilbrook.protocol.sbe.admin.HeartbeatEncoder;
+import org.bilbrook.protocol.sbe.admin.LineageReportDecoder;
 import org.bilbrook.protocol.sbe.admin.LineageReportEncoder;
 import org.bilbrook.protocol.sbe.admin.LineageUpdateEncoder;
 import org.bilbrook.protocol.sbe.admin.MessageHeaderDecoder;
@@ -119,14 +121,31 @@ final class AdminCodec {
   boolean sendLineageReport(Connection connection, List<Lineage> lineages) {
     byte[] bytes = LineageCodec.encodeLineages(lineages);
     var encoder = new LineageReportEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
-    return connection.send(output, 0, encoder.putLineages(bytes, 0, bytes.length).limit());
+    encoder.putLineages(bytes, 0, bytes.length);
+    byte[] sites = LineageCodec.encodeSites(lineages);
+    return connection.send(output, 0, encoder.putSites(sites, 0, sites.length).limit());
+  }
+
+  /** Decodes the {@code LineageReport} of the last {@link #readHeader}. */
+  List<Lineage> readLineageReport() {
+    LineageReportDecoder report = readBody(new LineageReportDecoder());
+    List<Lineage> lineages =
+        LineageCodec.decodeLineages(ByteBuffer.wrap(readBytes(report::wrapLineages)));
+    return report.limit() < input.capacity()
+        ? LineageCodec.applySites(lineages, ByteBuffer.wrap(readBytes(report::wrapSites)))
+        : lineages;
+  }
+
+  /** Returns whether the message of the last {@link #readHeader} has a field at that offset. */
+  boolean hasField(int encodingOffset) {
+    return headerDecoder.blockLength() > encodingOffset;
   }
 
   boolean sendLineageUpdate(Connection connection, long epoch, Lineage lineage) {
     byte[] bytes = LineageCodec.encodeLineage(lineage);
     var encoder = new LineageUpdateEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
-    return connection.send(
-        output, 0, encoder.epoch(epoch).putLineage(bytes, 0, bytes.length).limit());
+    encoder.epoch(epoch).siteId(lineage.siteId());
+    return connection.send(output, 0, encoder.putLineage(bytes, 0, bytes.length).limit());
   }
 
   boolean sendHeartbeat(Connection connection, long epoch, boolean hasLostCommit) {

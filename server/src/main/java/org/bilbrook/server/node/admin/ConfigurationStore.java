@@ -52,6 +52,14 @@ public interface ConfigurationStore {
     return true;
   }
 
+  /**
+   * Like {@link #verifyLineages}, for a name that the topology neither has nor has removed. Call it
+   * only while {@link #getLeaderCommit} is not null.
+   */
+  default boolean verifyNonMemberLineages(String witnessName, List<Lineage> lineages) {
+    return true;
+  }
+
   /** Returns null unless this replica leads and has committed an entry of its own. */
   default @Nullable LeaderCommit getLeaderCommit() {
     return null;

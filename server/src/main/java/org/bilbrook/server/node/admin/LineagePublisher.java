@@ -66,7 +66,9 @@ final class LineagePublisher {
         && codec.sendLineageUpdate(
             subscriber,
             epoch,
-            isContinuation ? new Lineage(List.of(), lineage.lastSpan()) : lineage)) {
+            isContinuation
+                ? new Lineage(List.of(), lineage.lastSpan(), lineage.siteId())
+                : lineage)) {
       sentLineages.put(subscriber, lineage);
     }
   }

@@ -1,15 +1,15 @@
 package org.bilbrook.server.node.admin;
 
-import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.protocol.sbe.admin.LineageReportDecoder;
 import org.bilbrook.protocol.sbe.admin.RegistrySubscriptionDecoder;
-import org.bilbrook.server.node.witness.LineageCodec;
+import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 
@@ -30,15 +30,26 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
   private final Set<Connection> subscribers = new LinkedHashSet<>();
   private final Set<Connection> outdatedSubscribers = new LinkedHashSet<>();
   private final LineagePublisher lineages;
+  private final NonMemberWitnesses nonMembers;
   private long lastHeartbeatTimeNs;
 
   /** Creates a publisher that also keeps this replica's own {@code holder} current. */
-  public RegistryPublisher(ConfigurationStore store, RegistryHolder holder, NanoClock clock) {
+  public RegistryPublisher(
+      ConfigurationStore store,
+      RegistryHolder holder,
+      Supplier<Topology> topology,
+      NanoClock clock) {
     this.store = store;
     this.holder = holder;
     this.clock = clock;
     this.lastHeartbeatTimeNs = clock.nanoTime();
     lineages = new LineagePublisher(store, codec, lastHeartbeatTimeNs);
+    nonMembers = new NonMemberWitnesses(store, topology, clock);
+  }
+
+  /** Returns the handler for a certificate that the topology neither has nor has removed. */
+  ConnectionHandler getNonMemberHandler() {
+    return nonMembers;
   }
 
   @Override
@@ -53,6 +64,7 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
     }
     boolean hasSent =
         isLeader
+            && nonMembers.verifyReports()
             && outdatedSubscribers.removeIf(
                 connection ->
                     lineages.isVerified(connection)
@@ -70,9 +82,7 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
   public void onMessage(
       Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     if (codec.readHeader(buffer, offset, length) == LineageReportDecoder.TEMPLATE_ID) {
-      byte[] report =
-          AdminCodec.readBytes(codec.readBody(new LineageReportDecoder())::wrapLineages);
-      lineages.onReport(connection, LineageCodec.decodeLineages(ByteBuffer.wrap(report)));
+      lineages.onReport(connection, codec.readLineageReport());
       return;
     }
     codec.readBody(new RegistrySubscriptionDecoder());

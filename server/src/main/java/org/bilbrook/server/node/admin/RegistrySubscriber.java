@@ -5,9 +5,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.sbe.admin.HeartbeatDecoder;
@@ -201,12 +203,15 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
 
   private void onLineageUpdate(Connection connection, LineageUpdateDecoder update) {
     recordEpoch(connection, update.epoch());
+    Lineage lineage = LineageCodec.decodeLineage(AdminCodec.readBytes(update::wrapLineage));
     lineagesByConnection.merge(
         connection,
-        LineageCodec.decodeLineage(AdminCodec.readBytes(update::wrapLineage)),
+        codec.hasField(LineageUpdateDecoder.siteIdEncodingOffset())
+            ? lineage.withSiteId(update.siteId())
+            : lineage,
         (previous, next) ->
             next.hasSameLeadership(previous)
-                ? new Lineage(previous.earlierSpans(), next.lastSpan())
+                ? new Lineage(previous.earlierSpans(), next.lastSpan(), next.siteId())
                 : next);
   }
 
@@ -221,8 +226,21 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     long epoch = holder.getEpoch();
     if (Objects.equals(epochsByConnection.get(connection), epoch)
         && (hasMajority(epoch) || witness.hasEpoch(lineage.getEpoch()))) {
-      witness.recordCommit(lineage);
+      Set<String> addresses = listAddresses(epoch);
+      witness.recordCommit(lineage.withSiteId(witness.selectSiteId(lineage, addresses)));
+      if (hasMajority(epoch)) {
+        witness.setReplicaAddresses(addresses);
+      }
     }
+  }
+
+  /** Returns the addresses at which replicas of {@code epoch} answer. */
+  private Set<String> listAddresses(long epoch) {
+    return links.getLinks().stream()
+        .map(Map.Entry::getValue)
+        .filter(it -> Objects.equals(epochsByConnection.get(it.getConnection()), epoch))
+        .map(it -> it.getAddress().getHostString() + ":" + it.getAddress().getPort())
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private void sendReport(Connection connection) {

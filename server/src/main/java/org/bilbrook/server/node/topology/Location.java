@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.topology;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
@@ -12,6 +13,9 @@ import org.bilbrook.server.node.config.NodePorts;
  */
 public record Location(String host, int basePort, String zone, int threadCount, String publicHost) {
   private static final int MAX_PORT = 65535;
+
+  /** No resolver answers for a name in this domain (RFC 6761). */
+  private static final String UNKNOWN_HOST = "unknown.invalid";
 
   /** Throws {@link IllegalArgumentException} for a value that no cluster file may have. */
   public Location {
@@ -38,6 +42,16 @@ public record Location(String host, int basePort, String zone, int threadCount, 
   static Location fromConfig(NodeConfig node) {
     return new Location(
         node.host(), node.ports().basePort(), node.zone(), node.threadCount(), node.publicHost());
+  }
+
+  /** Returns false for a restored member that has not announced where it runs. */
+  @JsonIgnore
+  public boolean isKnown() {
+    return !host.equals(UNKNOWN_HOST);
+  }
+
+  Location withoutHost() {
+    return new Location(UNKNOWN_HOST, basePort, zone, threadCount);
   }
 
   public String formatAddress() {

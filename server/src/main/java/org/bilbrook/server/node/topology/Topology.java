@@ -100,6 +100,11 @@ public record Topology(
     return member != null && member.role() == role;
   }
 
+  /** Returns whether {@code name} is that of a member or of a removed node. */
+  public boolean hasName(String name) {
+    return findMember(name) != null || removedNames.contains(name);
+  }
+
   public boolean isRemoved(@Nullable String name) {
     return name != null && removedNames.contains(name) && findMember(name) == null;
   }

@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  * terms, indexes and sequence numbers, but not a leadership's random identifier.
  *
  * @param earlierSpans oldest first; all versions of one leadership's lineage share the list
+ * @param siteId of the last span's epoch. An epoch ends only those of its own site, so a copy of
+ *     the cluster does not end the original's
  */
-public record Lineage(List<Span> earlierSpans, Span lastSpan) {
+public record Lineage(List<Span> earlierSpans, Span lastSpan, long siteId) {
+  /** The site of an epoch whose leaders precede 0.5.0. */
+  public static final long UNKNOWN_SITE_ID = 0;
+
   /** Stands for all leaderships of the releases before 0.4.0, which logged no identifier. */
   public static final long UNIDENTIFIED_LEADERSHIP_ID = 0;
 
@@ -32,6 +37,11 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan) {
    */
   public record Span(long epoch, long leadershipId, long lastIndex, long nextSequence) {}
 
+  /** Creates a lineage of an unknown site. */
+  public Lineage(List<Span> earlierSpans, Span lastSpan) {
+    this(earlierSpans, lastSpan, UNKNOWN_SITE_ID);
+  }
+
   static Lineage fromSpans(List<Span> spans) {
     return new Lineage(List.copyOf(spans.subList(0, spans.size() - 1)), spans.getLast());
   }
@@ -47,14 +57,25 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan) {
   /** Returns this lineage with another end of its last span. */
   public Lineage withEnd(long lastIndex, long nextSequence) {
     return new Lineage(
-        earlierSpans, new Span(lastSpan.epoch, lastSpan.leadershipId, lastIndex, nextSequence));
+        earlierSpans,
+        new Span(lastSpan.epoch, lastSpan.leadershipId, lastIndex, nextSequence),
+        siteId);
+  }
+
+  public Lineage withSiteId(long newSiteId) {
+    return new Lineage(earlierSpans, lastSpan, newSiteId);
+  }
+
+  public boolean hasKnownSite() {
+    return siteId != UNKNOWN_SITE_ID;
   }
 
   /** Returns this lineage with an empty span appended, and without the oldest if it is full. */
   public Lineage withLeadership(long epoch, long leadershipId) {
     List<Span> spans = listSpans();
     spans.add(new Span(epoch, leadershipId, lastSpan.lastIndex, lastSpan.nextSequence));
-    return fromSpans(spans.subList(Math.max(0, spans.size() - MAX_SPAN_COUNT), spans.size()));
+    return fromSpans(spans.subList(Math.max(0, spans.size() - MAX_SPAN_COUNT), spans.size()))
+        .withSiteId(siteId);
   }
 
   /**
@@ -78,6 +99,16 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan) {
       }
     }
     return null;
+  }
+
+  /** Returns whether both lineages have an identified leadership of {@code epoch} in common. */
+  public boolean sharesLeadership(Lineage other, long epoch) {
+    return listSpans().stream()
+        .anyMatch(
+            it ->
+                it.epoch == epoch
+                    && it.leadershipId != UNIDENTIFIED_LEADERSHIP_ID
+                    && other.findSpan(it.leadershipId) != null);
   }
 
   /** Returns the distinct epochs of the spans, oldest first. */
@@ -105,11 +136,7 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan) {
             distance < SUMMARY_DISTANCE_BASE ? distance + 1 : distance * SUMMARY_DISTANCE_BASE;
       }
     }
-    return fromSpans(selected);
-  }
-
-  Lineage withoutEarlierEpochs() {
-    return fromSpans(listSpans().stream().filter(span -> span.epoch == getEpoch()).toList());
+    return fromSpans(selected).withSiteId(siteId);
   }
 
   public boolean hasSameLeadership(Lineage other) {

@@ -4,16 +4,21 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.server.node.witness.Lineage.Span;
 
 /**
  * Encodes lineages for messages, snapshots, files and receipts, each of which has the version. A
- * lineage is its span count and the four fields of each span, all as i64.
+ * lineage is its span count and the four fields of each span, all as i64. The sites are encoded
+ * separately, so that 0.4.0 reads the lineages: the epoch and the site's identifier of each, as
+ * i64.
  */
 public final class LineageCodec {
   private static final int SPAN_LENGTH = 4 * Long.BYTES;
+  private static final int SITE_LENGTH = 2 * Long.BYTES;
 
   private LineageCodec() {}
 
@@ -34,6 +39,27 @@ public final class LineageCodec {
       }
     }
     return bytes;
+  }
+
+  public static byte[] encodeSites(List<Lineage> lineages) {
+    ByteBuffer buffer = ByteBuffer.allocate(lineages.size() * SITE_LENGTH).order(LITTLE_ENDIAN);
+    lineages.forEach(it -> buffer.putLong(it.getEpoch()).putLong(it.siteId()));
+    return buffer.array();
+  }
+
+  /** Returns {@code lineages} with the sites that the remaining bytes of {@code buffer} list. */
+  public static List<Lineage> applySites(List<Lineage> lineages, ByteBuffer buffer) {
+    Map<Long, Long> siteIdsByEpoch = new HashMap<>();
+    while (buffer.order(LITTLE_ENDIAN).remaining() >= SITE_LENGTH) {
+      long epoch = buffer.getLong();
+      long siteId = buffer.getLong();
+      if (siteId != Lineage.UNKNOWN_SITE_ID) {
+        siteIdsByEpoch.put(epoch, siteId);
+      }
+    }
+    return lineages.stream()
+        .map(it -> it.withSiteId(siteIdsByEpoch.getOrDefault(it.getEpoch(), it.siteId())))
+        .toList();
   }
 
   /** Decodes one lineage, or throws {@link FormatException}. */

@@ -24,17 +24,18 @@ public final class ReceiptKey {
 
   private final SecretKeySpec key;
   private final String prefix;
-  private final long siteId;
+  private final long fileSiteId;
   private final Cipher encryptor;
   private final Cipher decryptor;
 
   /**
    * Creates the key of one ingress.
    *
-   * @param siteId differs between a cluster and a copy of it on other hosts or ports
+   * @param fileSiteId the site that 0.4.0 derives from this ingress's cluster file. In a receipt,
+   *     it stands for {@link Lineage#UNKNOWN_SITE_ID}
    */
-  public ReceiptKey(byte[] secret, long siteId) {
-    this.siteId = siteId;
+  public ReceiptKey(byte[] secret, long fileSiteId) {
+    this.fileSiteId = fileSiteId;
     key = new SecretKeySpec(secret, "AES");
     try {
       byte[] digest = MessageDigest.getInstance("SHA-256").digest(secret);
@@ -48,6 +49,7 @@ public final class ReceiptKey {
 
   public String createReceipt(Lineage lineage) {
     byte[] summary = LineageCodec.encodeLineage(lineage.createSummary());
+    long siteId = lineage.hasKnownSite() ? lineage.siteId() : fileSiteId;
     byte[] content =
         ByteBuffer.allocate(Long.BYTES + summary.length).putLong(siteId).put(summary).array();
     try {
@@ -72,10 +74,9 @@ public final class ReceiptKey {
     try {
       byte[] content = Base64.getUrlDecoder().decode(receipt.substring(prefix.length()));
       ByteBuffer plaintext = ByteBuffer.wrap(applyCipher(decryptor, Cipher.DECRYPT_MODE, content));
-      boolean isOwnSite = plaintext.getLong() == siteId;
+      long siteId = plaintext.getLong();
       Lineage lineage = LineageCodec.readLineage(plaintext);
-      // A backup that is restored elsewhere, as in a drill, does not end the epoch here.
-      return isOwnSite ? lineage : lineage.withoutEarlierEpochs();
+      return siteId == fileSiteId ? lineage : lineage.withSiteId(siteId);
     } catch (GeneralSecurityException | IllegalArgumentException | NegativeArraySizeException e) {
       // The JDK throws the last for content below 8 bytes.
       throw new FormatException("the receipt is damaged or not authentic; log on without it");

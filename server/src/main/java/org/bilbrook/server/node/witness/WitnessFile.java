@@ -1,7 +1,12 @@
 package org.bilbrook.server.node.witness;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.bilbrook.log.storage.ChecksummedFile;
@@ -24,18 +29,31 @@ public final class WitnessFile {
   /** The file of 0.3.0: the epoch, index and horizon of each epoch's last commit. */
   private static final String COMMIT_FILE_NAME = "commit";
 
+  /** The site of each epoch, which 0.4.0 cannot read in {@link #FILE_NAME}. */
+  private static final String SITES_FILE_NAME = "sites";
+
+  /** The replicas' addresses, as UTF-8 and separated by spaces. */
+  private static final String ADDRESSES_FILE_NAME = "replicas";
+
   private static final int COMMIT_LENGTH = 3 * Long.BYTES;
 
   private final WitnessStore store;
   private final Supplier<Disk> diskFactory;
   private List<Lineage> storedLineages = List.of();
+  private byte[] storedSites = new byte[0];
+  private Set<String> storedAddresses = Set.of();
   private @Nullable Disk disk;
   private boolean hasCommitFile;
-  private boolean isFailing;
+  private volatile String failure = "";
 
   public WitnessFile(WitnessStore store, Supplier<Disk> diskFactory) {
     this.store = store;
     this.diskFactory = diskFactory;
+  }
+
+  /** Returns why the last commit is not stored, or an empty string. Thread-safe. */
+  public String getFailure() {
+    return failure;
   }
 
   /** Loads the earlier processes' lineages if that is still due, and stores any change. */
@@ -43,26 +61,39 @@ public final class WitnessFile {
     try {
       if (disk == null) {
         disk = diskFactory.get();
+        store.addEarlierAddresses(loadAddresses(disk));
         store.addEarlierLineages(loadLineages(disk));
       }
+      Set<String> addresses = store.getReplicaAddresses();
       List<Lineage> lineages = store.getLineages();
+      // A lineage without its site would end the epochs of every site, so the sites come first.
+      byte[] sites = LineageCodec.encodeSites(lineages);
+      if (!Arrays.equals(sites, storedSites)) {
+        ChecksummedFile.storeBody(disk, SITES_FILE_NAME, sites);
+        storedSites = sites;
+      }
       if (!lineages.equals(storedLineages)) {
         ChecksummedFile.storeBody(disk, FILE_NAME, LineageCodec.encodeLineages(lineages));
         storedLineages = lineages;
-        isFailing = false;
+      }
+      if (!addresses.equals(storedAddresses)) {
+        byte[] text = String.join(" ", new TreeSet<>(addresses)).getBytes(UTF_8);
+        ChecksummedFile.storeBody(disk, ADDRESSES_FILE_NAME, text);
+        storedAddresses = addresses;
       }
       if (hasCommitFile) {
         disk.deleteFile(COMMIT_FILE_NAME);
         hasCommitFile = false;
       }
+      failure = "";
     } catch (RuntimeException e) {
-      if (!isFailing) {
+      if (failure.isEmpty()) {
         LOG.warn(
             "Cannot keep the last commit in data_directory, so a rollback of every replica may go"
                 + " unnoticed: {}",
             e.toString());
       }
-      isFailing = true;
+      failure = e.toString();
       disk = null;
     }
   }
@@ -79,6 +110,11 @@ public final class WitnessFile {
       var span = new Span(epoch, Lineage.UNIDENTIFIED_LEADERSHIP_ID, index, Long.MAX_VALUE);
       lineages.add(new Lineage(List.of(), span));
     }
-    return lineages;
+    return LineageCodec.applySites(lineages, ChecksummedFile.loadBody(source, SITES_FILE_NAME));
+  }
+
+  private static Set<String> loadAddresses(Disk source) {
+    String text = UTF_8.decode(ChecksummedFile.loadBody(source, ADDRESSES_FILE_NAME)).toString();
+    return text.isEmpty() ? Set.of() : Set.copyOf(List.of(text.split(" ")));
   }
 }

@@ -1,9 +1,11 @@
 package org.bilbrook.server.node.witness;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +17,26 @@ public final class WitnessStore {
   /** A copy of the replicas' disks can precede a restore or a forced recovery. */
   private static final int MAX_EPOCH_COUNT = 16;
 
-  /** The receipts that {@link #latest} neither covers nor contradicts. */
-  private final Map<Integer, Lineage> undecidedReceiptsByGatewayId = new HashMap<>();
+  private static final int MAX_UNDECIDED_RECEIPT_COUNT = 4096;
+
+  /** What the last leader's lineage says about a receipt. */
+  public enum ReceiptVerdict {
+    /** It has the receipt's commit, or the receipt is of an unrelated epoch. */
+    CONSISTENT,
+    /** The receipt is ahead of it, or no leader has sent one. */
+    UNDECIDED,
+    CONTRADICTING
+  }
+
+  /**
+   * The longest receipt of each leadership that {@link #latest} neither covers nor contradicts. A
+   * sender cannot displace another's receipt, because only the log creates leaderships.
+   */
+  private final SequencedMap<Long, Lineage> undecidedReceiptsByLeadershipId = new LinkedHashMap<>();
 
   private @Nullable Lineage latest;
   private volatile List<Lineage> lineages = List.of();
+  private volatile Set<String> replicaAddresses = Set.of();
   private volatile Consumer<Lineage> commitListener = _ -> {};
   private int additionCount;
 
@@ -37,12 +54,45 @@ public final class WitnessStore {
     return lineages.stream().anyMatch(it -> it.getEpoch() == epoch);
   }
 
+  /** Returns where the replicas ran when the last commit was recorded. */
+  public Set<String> getReplicaAddresses() {
+    return replicaAddresses;
+  }
+
+  public void setReplicaAddresses(Set<String> addresses) {
+    replicaAddresses = addresses;
+  }
+
+  /**
+   * Returns the site under which to record a leader's {@code lineage}. A leader compares addresses
+   * with its backup, which can precede a move. So a new epoch also continues the site of the last
+   * one if it has a replica at one of the {@link #getReplicaAddresses}.
+   *
+   * @param currentAddresses of the connected replicas that are in the epoch of {@code lineage}
+   */
+  public synchronized long selectSiteId(Lineage lineage, Set<String> currentAddresses) {
+    for (Lineage stored : lineages) {
+      if (stored.getEpoch() == lineage.getEpoch() && stored.hasKnownSite()) {
+        return stored.siteId();
+      }
+    }
+    Lineage previous = latest != null || lineages.isEmpty() ? latest : lineages.getLast();
+    return previous != null
+            && previous.hasKnownSite()
+            && !previous.listEpochs().contains(lineage.getEpoch())
+            && !Collections.disjoint(replicaAddresses, currentAddresses)
+        ? previous.siteId()
+        : lineage.siteId();
+  }
+
   /** Sets the receiver of each newer lineage that {@link #recordCommit} gets. */
   public void setCommitListener(Consumer<Lineage> listener) {
     commitListener = listener;
   }
 
-  /** Records a leader's lineage. An epoch that is not stored yet ends all stored ones. */
+  /**
+   * Records a leader's lineage. An epoch that is not stored yet ends the stored ones of its site.
+   */
   public void recordCommit(Lineage lineage) {
     synchronized (this) {
       if (latest != null && coversInEpoch(latest, lineage)) {
@@ -50,22 +100,36 @@ public final class WitnessStore {
       }
       latest = lineage;
       addLineage(lineage, lineage.getEpoch());
-      undecidedReceiptsByGatewayId
+      undecidedReceiptsByLeadershipId
           .values()
           .removeIf(it -> coversInEpoch(lineage, it) || tryAddContradiction(it, lineage));
     }
     commitListener.accept(lineage);
   }
 
-  /**
-   * Records an authentic receipt, and returns false if it contradicts the last leader's lineage.
-   */
-  public synchronized boolean recordReceipt(int gatewayId, Lineage receipt) {
+  /** Records an authentic receipt, whoever has sent it. */
+  public synchronized ReceiptVerdict recordReceipt(Lineage receipt) {
     if (latest != null && tryAddContradiction(receipt, latest)) {
-      return false;
+      return ReceiptVerdict.CONTRADICTING;
     }
-    undecidedReceiptsByGatewayId.put(gatewayId, receipt);
-    return true;
+    undecidedReceiptsByLeadershipId.merge(
+        receipt.lastSpan().leadershipId(),
+        receipt,
+        (stored, added) -> added.getLastIndex() > stored.getLastIndex() ? added : stored);
+    if (undecidedReceiptsByLeadershipId.size() > MAX_UNDECIDED_RECEIPT_COUNT) {
+      undecidedReceiptsByLeadershipId.pollFirstEntry();
+    }
+    return latest == null
+            || (receipt.getEpoch() == latest.getEpoch() && !latest.coversLineage(receipt))
+        ? ReceiptVerdict.UNDECIDED
+        : ReceiptVerdict.CONSISTENT;
+  }
+
+  /** Sets the addresses that an earlier process has stored, unless this one knows others. */
+  synchronized void addEarlierAddresses(Set<String> addresses) {
+    if (replicaAddresses.isEmpty()) {
+      replicaAddresses = addresses;
+    }
   }
 
   /** Adds the lineages of earlier processes, whose epochs precede those of this one. */
@@ -79,13 +143,15 @@ public final class WitnessStore {
 
   /**
    * A receipt contradicts {@code current} if the two have diverged within one epoch, or if its
-   * epoch succeeded that of {@code current}. A receipt of any other epoch proves nothing.
+   * epoch succeeded that of {@code current} at the same site. A receipt of any other epoch proves
+   * nothing.
    */
   private boolean tryAddContradiction(Lineage receipt, Lineage current) {
     boolean isContradiction =
         receipt.getEpoch() == current.getEpoch()
             ? !current.coversLineage(receipt) && !receipt.coversLineage(current)
-            : receipt.listEpochs().contains(current.getEpoch());
+            : receipt.listEpochs().contains(current.getEpoch())
+                && (!receipt.hasKnownSite() || receipt.siteId() == current.siteId());
     if (isContradiction) {
       addLineage(receipt, hasEpoch(receipt.getEpoch()) ? receipt.getEpoch() : current.getEpoch());
     }

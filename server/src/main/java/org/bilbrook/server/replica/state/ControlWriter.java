@@ -111,7 +111,7 @@ public final class ControlWriter {
     var encoder =
         new LeadershipRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
     encoder.leadershipId(identity.leadershipId()).logEpoch(identity.logEpoch());
-    finishRecord(encoder.publicEpoch(identity.publicEpoch()).limit());
+    finishRecord(encoder.publicEpoch(identity.publicEpoch()).siteId(identity.siteId()).limit());
   }
 
   /** Writes nothing for an empty list. */

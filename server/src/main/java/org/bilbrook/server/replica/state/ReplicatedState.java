@@ -389,16 +389,17 @@ public final class ReplicatedState {
       }
       case LeadershipRecordDecoder.TEMPLATE_ID -> {
         var decoder = new LeadershipRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
-        lastLeadership =
-            new LeadershipIdentity(
-                decoder.leadershipId(), decoder.logEpoch(), decoder.publicEpoch());
-        lineage = lineage.withLeadership(decoder.logEpoch(), decoder.leadershipId());
+        lastLeadership = lastLeadership.decodeSuccessor(decoder, header.blockLength());
+        lineage =
+            lineage
+                .withLeadership(decoder.logEpoch(), decoder.leadershipId())
+                .withSiteId(lastLeadership.siteId());
       }
       case LineageRecordDecoder.TEMPLATE_ID -> {
         var decoder = new LineageRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         byte[] content = new byte[Objects.checkIndex(decoder.lineageLength(), length)];
         decoder.getLineage(content, 0, content.length);
-        lineage = LineageCodec.decodeLineage(content);
+        lineage = LineageCodec.decodeLineage(content).withSiteId(lastLeadership.siteId());
       }
       case ConfigurationRecordDecoder.TEMPLATE_ID -> {
         var decoder = new ConfigurationRecordDecoder().wrapAndApplyHeader(buffer, offset, header);

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.server.node.witness.Lineage;
 import org.slf4j.Logger;
@@ -34,13 +35,12 @@ public final class RollbackDetector {
   }
 
   /**
-   * Returns whether the applied log covers every lineage of its epoch in {@code report}. A commit
-   * counts as lost only once the log is delivered beyond its index, so lag is never a loss. Until
-   * then it only keeps a shorter log from leading.
+   * Returns whether the applied log covers every lineage of its epoch in {@code report}, and no
+   * later epoch of its site has ended it. A commit counts as lost only once the log is delivered
+   * beyond its index, so lag is never a loss. Until then it only keeps a shorter log from leading.
    */
   public boolean verifyReport(String witnessName, List<Lineage> report) {
-    reportsByWitness.put(witnessName, report);
-    changedWitnessNames.add(witnessName);
+    recordReport(witnessName, report);
     // Read before appliedLineage, which then includes every entry below this position.
     long deliveredPosition = log.getDeliveredPosition();
     Lineage applied = appliedLineage;
@@ -48,20 +48,50 @@ public final class RollbackDetector {
     long decidedIndex =
         applied.equals(Lineage.EMPTY) ? 0 : Math.max(applied.getLastIndex(), deliveredPosition - 1);
     long epoch = log.getEpoch();
-    boolean isVerified = epoch != 0;
+    if (epoch == 0 || !verifyEpoch(witnessName, report, applied, epoch)) {
+      return false;
+    }
+    boolean isVerified = true;
     for (Lineage lineage : report) {
-      boolean hasEpochEnded = report.getLast().getEpoch() != epoch;
-      if (lineage.getEpoch() != epoch || (applied.coversLineage(lineage) && !hasEpochEnded)) {
+      if (lineage.getEpoch() != epoch || applied.coversLineage(lineage)) {
         continue;
       }
       isVerified = false;
-      if (hasEpochEnded || lineage.getLastIndex() <= decidedIndex) {
+      if (lineage.getLastIndex() <= decidedIndex) {
         reportLoss(witnessName, epoch);
       } else {
         log.reportObservedCommit(lineage.getLastIndex());
       }
     }
     return isVerified;
+  }
+
+  /**
+   * Like {@link #verifyReport}, for a node that the topology lacks. Call it only on a leader that
+   * has committed an entry, since no other replica knows that the name was not removed.
+   *
+   * <p>A restore can erase both the addition and the removal of a node whose key is lost. Such a
+   * node knows no leadership of the new epoch, so a report without one stops nothing.
+   */
+  public boolean verifyNonMemberReport(String witnessName, List<Lineage> report) {
+    Lineage applied = appliedLineage;
+    long epoch = applied.getEpoch();
+    if (report.stream().noneMatch(it -> it.sharesLeadership(applied, epoch))) {
+      if (report.stream().anyMatch(it -> it.sharesLeadership(applied, it.getEpoch()))) {
+        recordReport(witnessName, report);
+      }
+      return true;
+    }
+    // Otherwise each replica would have to lead once to learn of a commit beyond its log.
+    if (report.stream()
+        .anyMatch(
+            it ->
+                it.getEpoch() == epoch
+                    && !applied.coversLineage(it)
+                    && !it.coversLineage(applied))) {
+      reportLoss(witnessName, epoch);
+    }
+    return verifyReport(witnessName, report);
   }
 
   /** Makes the next {@link #limitRestorePoint} use all reports. */
@@ -80,6 +110,41 @@ public final class RollbackDetector {
               appliedLineage, Objects.requireNonNull(reportsByWitness.get(name)));
     }
     return limited;
+  }
+
+  private void recordReport(String witnessName, List<Lineage> report) {
+    reportsByWitness.put(witnessName, report);
+    changedWitnessNames.add(witnessName);
+  }
+
+  /**
+   * Returns false if another epoch of this site may have ended {@code epoch}: one that the witness
+   * saw later, or one that continues it.
+   */
+  private boolean verifyEpoch(
+      String witnessName, List<Lineage> report, Lineage applied, long epoch) {
+    List<Long> siteIds =
+        Stream.concat(report.stream(), Stream.of(applied))
+            .filter(it -> it.getEpoch() == epoch && it.hasKnownSite())
+            .map(Lineage::siteId)
+            .toList();
+    boolean hasSeenEpoch = false;
+    boolean isDecided = true;
+    for (Lineage lineage : report) {
+      if (lineage.getEpoch() == epoch) {
+        hasSeenEpoch = true;
+        continue;
+      }
+      boolean isDescendant = lineage.hasKnownSite() && lineage.listEpochs().contains(epoch);
+      // Releases before 0.5.0 record no sites, and there the witness's order of epochs decides.
+      if (((hasSeenEpoch || isDescendant) && siteIds.contains(lineage.siteId()))
+          || (hasSeenEpoch && (siteIds.isEmpty() || !lineage.hasKnownSite()))) {
+        reportLoss(witnessName, epoch);
+        return false;
+      }
+      isDecided &= !(isDescendant && siteIds.isEmpty());
+    }
+    return isDecided;
   }
 
   private void reportLoss(String witnessName, long epoch) {

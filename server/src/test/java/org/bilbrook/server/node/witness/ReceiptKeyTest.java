@@ -1,7 +1,8 @@
 package org.bilbrook.server.node.witness;
 
+import static org.bilbrook.server.node.witness.WitnessStore.ReceiptVerdict.CONSISTENT;
+import static org.bilbrook.server.node.witness.WitnessStore.ReceiptVerdict.CONTRADICTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -36,9 +37,9 @@ class ReceiptKeyTest {
     Lineage restored = COMMIT.withLeadership(2, 6);
     String drillReceipt = new ReceiptKey(new byte[ReceiptKey.LENGTH], 1).createReceipt(restored);
 
-    assertTrue(store.recordReceipt(0, key.openReceipt(drillReceipt)));
+    assertEquals(CONSISTENT, store.recordReceipt(key.openReceipt(drillReceipt)));
     assertEquals(List.of(COMMIT), store.getLineages());
-    assertFalse(store.recordReceipt(0, key.openReceipt(key.createReceipt(restored))));
+    assertEquals(CONTRADICTING, store.recordReceipt(key.openReceipt(key.createReceipt(restored))));
   }
 
   /** The last character also has unused bits. */

@@ -2,6 +2,9 @@ package org.bilbrook.server.node.witness;
 
 import static org.bilbrook.server.StoredFixture.EPOCH_0_3_0;
 import static org.bilbrook.server.StoredFixture.RELEASE_0_3_0;
+import static org.bilbrook.server.node.witness.WitnessStore.ReceiptVerdict.CONSISTENT;
+import static org.bilbrook.server.node.witness.WitnessStore.ReceiptVerdict.CONTRADICTING;
+import static org.bilbrook.server.node.witness.WitnessStore.ReceiptVerdict.UNDECIDED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -43,15 +46,15 @@ class WitnessStoreTest {
 
   @Test
   void receiptAheadOfNodeIsEvidenceOnlyOnceLeaderContradictsIt() {
-    assertTrue(store.recordReceipt(0, LOST));
+    assertEquals(UNDECIDED, store.recordReceipt(LOST));
     store.recordCommit(COPIED);
-    assertTrue(store.recordReceipt(1, LOST));
+    assertEquals(UNDECIDED, store.recordReceipt(LOST));
     assertEquals(List.of(COPIED), store.getLineages());
 
     store.recordCommit(ROLLED_BACK);
 
     assertEquals(List.of(ROLLED_BACK, LOST), store.getLineages());
-    assertFalse(store.recordReceipt(2, LOST));
+    assertEquals(CONTRADICTING, store.recordReceipt(LOST));
   }
 
   /** The node first hears a leader that was paused during the forced recovery. */
@@ -61,7 +64,7 @@ class WitnessStoreTest {
     store.addEarlierLineages(List.of(COPIED, recovered));
     store.recordCommit(COPIED);
 
-    store.recordReceipt(0, RESTORED);
+    store.recordReceipt(RESTORED);
 
     assertEquals(recovered, store.getLineages().getLast());
   }
@@ -76,7 +79,7 @@ class WitnessStoreTest {
     }
     store.recordCommit(lineage);
 
-    receipts.forEach(receipt -> assertTrue(store.recordReceipt(0, receipt)));
+    receipts.forEach(receipt -> assertEquals(CONSISTENT, store.recordReceipt(receipt)));
 
     assertEquals(List.of(lineage), store.getLineages());
   }

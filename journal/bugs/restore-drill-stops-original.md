@@ -1,0 +1,14 @@
+# A restore drill disturbed and stopped the live cluster
+
+Fixed. Found by independent model testers of the log and of the operator's tools.
+
+**Symptom.** A backup was restored at other addresses, with the same certificates. The live spare became unready every 2.5 s. With cloned data directories on the drill's
+ingress and relay, the live leader resigned, and `log recover` reported a loss that had not happened.
+
+**Cause.** The restored topology had the live addresses, so the drill dialed them. Its replicas replaced the live peers' streams, and its relay reported that the live epoch had ended.
+
+**Fix.** A new epoch takes its addresses from the cluster file, and an epoch ends only those of its own [site](../cluster-sites.md).
+
+**Cost.** After a restore, a member that the leader's file lacks is unreachable until it starts and announces its address.
+
+**Tests.** `ChangedClusterRollbackTest.restoreAtOtherAddressesUsesNoAddressOfBackup` and `witnessesOfRestoreAtOtherAddressesStopNothing`.
