@@ -36,6 +36,7 @@ import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.DurationHistogram;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.KernelRandom;
 import org.bilbrook.transport.Network;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,7 +105,7 @@ public final class LogService implements AutoCloseable {
               historyNetwork,
               ConsensusLimits.DEFAULTS,
               new Retention(settings, exporter),
-              new SecureRandom(),
+              KernelRandom.openGenerator(),
               writerThread::wakeUp,
               wakeup);
       long startNs = System.nanoTime();

@@ -29,12 +29,16 @@ import java.util.stream.Stream;
 import org.agrona.BufferUtil;
 import org.bilbrook.transport.Disk;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A directory of the file system. Segments use direct I/O where the file system supports it, so
  * that terabytes a day do not pass through the page cache; see journal/segment-writes.md.
  */
 public final class FileDisk implements Disk {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+
   private static final int BLOCK_LENGTH = 4096;
   private static final int SECTOR_LENGTH = 512;
   private static final @Nullable OpenOption DIRECT = findDirectOption();
@@ -62,7 +66,7 @@ public final class FileDisk implements Disk {
     }
   }
 
-  /** Opens a directory, after creating it durably if it does not exist. */
+  /** Opens a directory, after creating it if it does not exist, and makes its name durable. */
   public static FileDisk createDirectory(Path directory) {
     Path absolute = directory.toAbsolutePath();
     Path parent = absolute.getParent();
@@ -70,6 +74,13 @@ public final class FileDisk implements Disk {
       FileDisk parentDisk = createDirectory(parent);
       parentDisk.modify(
           "create", absolute.getFileName().toString(), path -> Files.createDirectories(path));
+    } else if (parent != null) {
+      try {
+        syncDirectory(parent); // Its creator, such as an installation script, may not have.
+      } catch (IOException e) {
+        LOGGER.debug(
+            "Cannot sync {}, which may be unreadable or read-only: {}", parent, e.toString());
+      }
     }
     return new FileDisk(absolute);
   }

@@ -87,8 +87,12 @@ public final class ControlService {
       NodeContext context, Network network, RegistryHolder registry) {
     var file =
         new WitnessFile(
-            context.getWitnessStore(), () -> context.openDisk(context.getNode().dataDirectory()));
+            context.getWitnessStore(),
+            () -> context.openDisk(context.getNode().dataDirectory()),
+            network.getClock());
     context.scheduleDiskTask("witness-file", WitnessFile.SYNC_INTERVAL_NS, file::syncDisk);
+    context.addReadinessCheck(
+        "the witnessed commits are stored in data_directory", file::isCurrent);
     return new RegistrySubscriber(
         network,
         context.getTopology(),

@@ -2,8 +2,6 @@ package org.bilbrook.server.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -49,6 +47,7 @@ import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.transport.Disk;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.KernelRandom;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Poller;
 import org.bilbrook.transport.Processors;
@@ -192,11 +191,7 @@ public final class NodeRuntime implements NodeContext, AutoCloseable {
 
   @Override
   public RandomGenerator createRandom() {
-    try {
-      return SecureRandom.getInstance("DRBG");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK has no DRBG random source", e);
-    }
+    return KernelRandom.openGenerator();
   }
 
   @Override

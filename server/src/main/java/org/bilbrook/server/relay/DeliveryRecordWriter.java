@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -21,6 +22,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.protocol.sbe.delivery.ChecksumEntryEncoder;
 import org.bilbrook.protocol.sbe.delivery.FirmEntryEncoder;
 import org.bilbrook.protocol.sbe.delivery.MessageHeaderEncoder;
@@ -52,7 +54,7 @@ final class DeliveryRecordWriter implements Agent {
   private int pendingLength;
   private long nextWriteTimeNs;
   private @Nullable FileChannel segment;
-  private boolean isFailing;
+  private volatile boolean isFailing;
 
   /**
    * Creates a writer; with a {@code maxTotalLength} of 0 it discards all entries.
@@ -77,13 +79,14 @@ final class DeliveryRecordWriter implements Agent {
   /** Creates the directory, so that a relay that has served nobody has an empty record. */
   @Override
   public void onStart() {
-    try {
-      if (maxTotalLength > 0) {
-        Files.createDirectories(directory);
-      }
-    } catch (IOException e) {
-      reportFailure(e);
+    if (maxTotalLength > 0) {
+      checkDirectory();
     }
+  }
+
+  /** Returns whether the last write, or the check of the directory, has failed. Thread-safe. */
+  boolean isFailing() {
+    return isFailing;
   }
 
   @Override
@@ -116,15 +119,16 @@ final class DeliveryRecordWriter implements Agent {
     }
     List<Firm> firms = takeFirms();
     if (pendingLength == 0 || maxTotalLength == 0) {
+      if (isFailing) {
+        checkDirectory();
+      }
       return;
     }
     try {
       if (segment == null || segment.position() >= segmentLength) {
         closeSegment();
         segment = createSegment();
-        try (FileChannel names = FileChannel.open(directory)) {
-          names.force(true);
-        }
+        FileDisk.syncDirectory(directory);
       }
       int entriesLength = pendingLength;
       appendNewNames(firms);
@@ -142,7 +146,19 @@ final class DeliveryRecordWriter implements Agent {
       writeRange(segment, entriesLength + namesLength, pendingLength);
       segment.force(false);
       isFailing = false;
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
+      reportFailure(e);
+    }
+  }
+
+  /** Tests the directory while there is no entry to write. */
+  private void checkDirectory() {
+    try {
+      if (FileDisk.createDirectory(directory).getFreeBytes() == 0 || !Files.isWritable(directory)) {
+        throw new IOException("the directory is read-only, or its disk is full");
+      }
+      isFailing = false;
+    } catch (IOException | UncheckedIOException e) {
       reportFailure(e);
     }
   }
@@ -178,7 +194,7 @@ final class DeliveryRecordWriter implements Agent {
     }
   }
 
-  private void reportFailure(IOException e) {
+  private void reportFailure(Exception e) {
     if (!isFailing) {
       LOGGER.error("cannot write the delivery record in {}: {}", directory, e.toString());
     }
@@ -193,7 +209,7 @@ final class DeliveryRecordWriter implements Agent {
   }
 
   private FileChannel createSegment() throws IOException {
-    Files.createDirectories(directory);
+    FileDisk.createDirectory(directory);
     List<Path> segments = DeliveryRecordReader.listSegments(directory);
     long number = segments.isEmpty() ? 1 : DeliveryRecordReader.getNumber(segments.getLast()) + 1;
     long totalLength = segmentLength;

@@ -82,6 +82,8 @@ public final class RelayService {
             context.getFirmRegistry(),
             network.getClock());
     context.startEventLoop(writer.roleName(), network, IdlePolicy.BLOCKING, List.of(writer));
+    context.addReadinessCheck(
+        "the delivery record is stored in data_directory", () -> !writer.isFailing());
     context
         .getMetrics()
         .addCounter(

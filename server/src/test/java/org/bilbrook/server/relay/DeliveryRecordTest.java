@@ -3,6 +3,7 @@ package org.bilbrook.server.relay;
 import static org.bilbrook.transport.ParserFuzzer.fuzzParser;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -196,6 +197,28 @@ class DeliveryRecordTest {
   }
 
   @Test
+  void reportsUnusableDirectoryUntilItIsRepaired() throws IOException {
+    Path obstacle = Files.createFile(directory.resolve("relay"));
+    var nowNs = new AtomicLong();
+    var writer =
+        new DeliveryRecordWriter(
+            DeliveryRecordReader.getDirectory(obstacle),
+            4000,
+            List.of(),
+            () -> registry,
+            nowNs::get);
+    writer.onStart();
+    writer.doWork();
+    assertTrue(writer.isFailing());
+
+    Files.delete(obstacle);
+    nowNs.addAndGet(SimulatedTree.SECOND_NS);
+    writer.doWork();
+
+    assertFalse(writer.isFailing());
+  }
+
+  @Test
   void syncsEachWriteAndNewSegmentName(@TempDir Path temporaryDirectory) throws IOException {
     var recorder = new DeliveryRecorder();
     var writer =
@@ -215,7 +238,9 @@ class DeliveryRecordTest {
             .map(event -> Path.of(event.getString("path")))
             .toList();
     assertTrue(
-        syncedPaths.containsAll(List.of(directory, DeliveryRecordReader.getSegment(directory, 1))),
+        syncedPaths.containsAll(
+            List.of(
+                directory.getParent(), directory, DeliveryRecordReader.getSegment(directory, 1))),
         syncedPaths::toString);
   }
 

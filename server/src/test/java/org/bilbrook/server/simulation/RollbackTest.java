@@ -399,6 +399,10 @@ class RollbackTest {
 
     run.assertTrading();
     assertEquals(initialEpoch, run.findLeader().log.getLog().getEpoch());
+    assertEquals(
+        List.of("the witnessed commits are stored in data_directory"),
+        ingresses.getFirst().getContext().findUnmetConditions());
+    assertEquals(List.of(), ingresses.getLast().getContext().findUnmetConditions());
   }
 
   private static Lineage loadLastLineage(ServiceHost host) {
@@ -407,7 +411,7 @@ class RollbackTest {
 
   private static List<Lineage> loadLineages(ServiceHost host) {
     var store = new WitnessStore();
-    new WitnessFile(store, host.dataDisk::createCopy).syncDisk();
+    new WitnessFile(store, host.dataDisk::createCopy, () -> 0).syncDisk();
     return store.getLineages();
   }
 

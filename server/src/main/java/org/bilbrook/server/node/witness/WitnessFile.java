@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.agrona.concurrent.NanoClock;
 import org.bilbrook.log.storage.ChecksummedFile;
 import org.bilbrook.server.node.witness.Lineage.Span;
 import org.bilbrook.transport.Disk;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class WitnessFile {
   public static final String FILE_NAME = "lineages";
   public static final long SYNC_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
 
@@ -39,21 +42,28 @@ public final class WitnessFile {
 
   private final WitnessStore store;
   private final Supplier<Disk> diskFactory;
+  private final NanoClock clock;
   private List<Lineage> storedLineages = List.of();
-  private byte[] storedSites = new byte[0];
+
+  /** Null until the first write, which therefore tests the disk even without a lineage. */
+  private byte @Nullable [] storedSites;
+
   private Set<String> storedAddresses = Set.of();
   private @Nullable Disk disk;
   private boolean hasCommitFile;
-  private volatile String failure = "";
+  private boolean isFailing;
+  private volatile long expiryTimeNs;
 
-  public WitnessFile(WitnessStore store, Supplier<Disk> diskFactory) {
+  public WitnessFile(WitnessStore store, Supplier<Disk> diskFactory, NanoClock clock) {
     this.store = store;
     this.diskFactory = diskFactory;
+    this.clock = clock;
+    expiryTimeNs = clock.nanoTime();
   }
 
-  /** Returns why the last commit is not stored, or an empty string. Thread-safe. */
-  public String getFailure() {
-    return failure;
+  /** Returns whether the last {@link #syncDisk} has succeeded, and none hangs. Thread-safe. */
+  public boolean isCurrent() {
+    return clock.nanoTime() - expiryTimeNs < 0;
   }
 
   /** Loads the earlier processes' lineages if that is still due, and stores any change. */
@@ -85,15 +95,17 @@ public final class WitnessFile {
         disk.deleteFile(COMMIT_FILE_NAME);
         hasCommitFile = false;
       }
-      failure = "";
+      isFailing = false;
+      expiryTimeNs = clock.nanoTime() + STALL_TIMEOUT_NS;
     } catch (RuntimeException e) {
-      if (failure.isEmpty()) {
+      if (!isFailing) {
         LOG.warn(
             "Cannot keep the last commit in data_directory, so a rollback of every replica may go"
                 + " unnoticed: {}",
             e.toString());
       }
-      failure = e.toString();
+      isFailing = true;
+      expiryTimeNs = clock.nanoTime();
       disk = null;
     }
   }

@@ -19,6 +19,12 @@ public final class WitnessStore {
 
   private static final int MAX_UNDECIDED_RECEIPT_COUNT = 4096;
 
+  /** A receipt is normally ahead of this node by less than one of the leader's updates. */
+  private static final int MAX_UNDECIDED_COMMIT_COUNT = 3;
+
+  /** A receipt that arrived after {@code commitCount} commits were recorded. */
+  private record UndecidedReceipt(Lineage lineage, long commitCount) {}
+
   /** What the last leader's lineage says about a receipt. */
   public enum ReceiptVerdict {
     /** It has the receipt's commit, or the receipt is of an unrelated epoch. */
@@ -32,13 +38,15 @@ public final class WitnessStore {
    * The longest receipt of each leadership that {@link #latest} neither covers nor contradicts. A
    * sender cannot displace another's receipt, because only the log creates leaderships.
    */
-  private final SequencedMap<Long, Lineage> undecidedReceiptsByLeadershipId = new LinkedHashMap<>();
+  private final SequencedMap<Long, UndecidedReceipt> undecidedReceiptsByLeadershipId =
+      new LinkedHashMap<>();
 
   private @Nullable Lineage latest;
   private volatile List<Lineage> lineages = List.of();
   private volatile Set<String> replicaAddresses = Set.of();
   private volatile Consumer<Lineage> commitListener = _ -> {};
   private int additionCount;
+  private long commitCount;
 
   /** Returns the lineages in the order in which their epochs began. */
   public List<Lineage> getLineages() {
@@ -100,9 +108,8 @@ public final class WitnessStore {
       }
       latest = lineage;
       addLineage(lineage, lineage.getEpoch());
-      undecidedReceiptsByLeadershipId
-          .values()
-          .removeIf(it -> coversInEpoch(lineage, it) || tryAddContradiction(it, lineage));
+      commitCount++;
+      undecidedReceiptsByLeadershipId.values().removeIf(it -> tryDecideReceipt(it, lineage));
     }
     commitListener.accept(lineage);
   }
@@ -114,8 +121,8 @@ public final class WitnessStore {
     }
     undecidedReceiptsByLeadershipId.merge(
         receipt.lastSpan().leadershipId(),
-        receipt,
-        (stored, added) -> added.getLastIndex() > stored.getLastIndex() ? added : stored);
+        new UndecidedReceipt(receipt, commitCount),
+        (stored, added) -> receipt.getLastIndex() > stored.lineage.getLastIndex() ? added : stored);
     if (undecidedReceiptsByLeadershipId.size() > MAX_UNDECIDED_RECEIPT_COUNT) {
       undecidedReceiptsByLeadershipId.pollFirstEntry();
     }
@@ -139,6 +146,24 @@ public final class WitnessStore {
     earlierLineages.forEach(it -> insertLineage(merged, it, it.getEpoch()));
     laterLineages.forEach(it -> insertLineage(merged, it, it.getEpoch()));
     lineages = List.copyOf(merged);
+  }
+
+  /**
+   * A leader that has resumed from a snapshot of its memory keeps its leadership, and would outgrow
+   * the receipt. So one that stays ahead goes to the replicas, whose logs must reach it.
+   */
+  private boolean tryDecideReceipt(UndecidedReceipt undecided, Lineage current) {
+    Lineage receipt = undecided.lineage;
+    if (coversInEpoch(current, receipt) || tryAddContradiction(receipt, current)) {
+      return true;
+    }
+    if (receipt.getEpoch() != current.getEpoch()
+        || commitCount - undecided.commitCount < MAX_UNDECIDED_COMMIT_COUNT) {
+      return false;
+    }
+    addLineage(receipt.withSiteId(current.siteId()), receipt.getEpoch());
+    additionCount++;
+    return true;
   }
 
   /**

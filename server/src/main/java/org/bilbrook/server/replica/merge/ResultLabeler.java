@@ -80,6 +80,8 @@ public final class ResultLabeler {
   }
 
   void startBatch() {
+    // Salts that were drawn in advance would repeat after a restore of this process's memory.
+    saltOffset = zeros.length;
     privateResults.clear();
     hiddenLengths.clear();
     sectionLimit = 0;

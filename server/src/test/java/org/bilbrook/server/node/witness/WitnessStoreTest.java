@@ -14,8 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +62,57 @@ class WitnessStoreTest {
     assertEquals(CONTRADICTING, store.recordReceipt(LOST));
   }
 
+  @Test
+  void receiptThatStaysAheadOfItsOwnLeadershipIsReported() {
+    store.recordCommit(COPIED);
+    store.recordReceipt(LOST);
+    int additionCount = store.getAdditionCount();
+
+    for (int index = 101; index <= 103; index++) {
+      assertEquals(additionCount, store.getAdditionCount());
+      store.recordCommit(COPIED.withEnd(index, 3));
+    }
+
+    assertEquals(List.of(LOST), store.getLineages());
+    assertTrue(store.getAdditionCount() > additionCount);
+  }
+
+  @Test
+  void keepsSitesAndAddressesAcrossRestart(@TempDir Path directory) {
+    var previous = new WitnessStore();
+    previous.recordCommit(COPIED.withSiteId(11));
+    previous.setReplicaAddresses(Set.of("a:1", "b:1"));
+    new WitnessFile(previous, () -> new FileDisk(directory), () -> 0).syncDisk();
+
+    new WitnessFile(store, () -> new FileDisk(directory), () -> 0).syncDisk();
+
+    assertEquals(List.of(COPIED.withSiteId(11)), store.getLineages());
+    assertEquals(11, store.selectSiteId(RESTORED.withSiteId(12), Set.of("b:1", "c:1")));
+    assertEquals(12, store.selectSiteId(RESTORED.withSiteId(12), Set.of("c:1")));
+  }
+
+  @Test
+  void fileIsCurrentOnlyAfterRecentSuccessfulSync() {
+    var disk = new MemoryDisk(new Random(0), () -> 0);
+    var timeNs = new AtomicLong();
+    var file = new WitnessFile(store, () -> disk, timeNs::get);
+    assertFalse(file.isCurrent());
+    file.syncDisk();
+    assertTrue(file.isCurrent());
+
+    disk.setFailing(true);
+    store.recordCommit(COPIED);
+    file.syncDisk();
+    assertFalse(file.isCurrent());
+    disk.setFailing(false);
+    file.syncDisk();
+    assertTrue(file.isCurrent());
+
+    // A hung disk blocks the next call.
+    timeNs.set(TimeUnit.SECONDS.toNanos(11));
+    assertFalse(file.isCurrent());
+  }
+
   /** The node first hears a leader that was paused during the forced recovery. */
   @Test
   void receiptOfAbandonedEpochDoesNotEndCurrentEpoch() {
@@ -88,8 +144,8 @@ class WitnessStoreTest {
   void convertsCommitFileOfRelease030(@TempDir Path directory) throws IOException {
     Path file = Files.copy(RELEASE_0_3_0.resolve("ingress/commit"), directory.resolve("commit"));
 
-    new WitnessFile(new WitnessStore(), () -> new FileDisk(directory)).syncDisk();
-    new WitnessFile(store, () -> new FileDisk(directory)).syncDisk();
+    new WitnessFile(new WitnessStore(), () -> new FileDisk(directory), () -> 0).syncDisk();
+    new WitnessFile(store, () -> new FileDisk(directory), () -> 0).syncDisk();
 
     assertFalse(Files.exists(file));
     assertEquals(2, store.getLineages().size());
