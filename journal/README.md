@@ -83,6 +83,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 ## Failures and overload
 
 - [The topology in the log](logged-topology.md)
+- [One resolver for members and addresses](address-resolver.md)
 - [One placement function](placement-function.md)
 - [One endpoint selector](endpoint-selector.md)
 - [Detecting a slow node](peer-health.md)

@@ -47,6 +47,7 @@
     <field name="threadCount" id="4" type="uint16"/>
     <field name="oldestFormatLevel" id="8" type="uint16" description="The range at which the process can run"/>
     <field name="newestFormatLevel" id="9" type="uint16"/>
+    <field name="historyId" id="11" type="int64" description="Absent in 0.4.0. A replica's committed log epoch, -1 for a restored log without a commit, and otherwise 0"/>
     <data name="host" id="5" type="text"/>
     <data name="zone" id="6" type="text"/>
     <data name="publicHost" id="10" type="text"/>
@@ -57,7 +58,10 @@
     <field name="probeNumber" id="1" type="int64"/>
     <field name="verdict" id="2" type="uint8" description="0 pending, 1 admitted, 2 refused"/>
     <field name="isLeader" id="3" type="uint8"/>
+    <field name="isReconciled" id="5" type="uint8" description="Absent in 0.4.0. 1 from a leader whose TopologyUpdate has the replicas of its log"/>
+    <field name="historyId" id="6" type="int64" description="Absent in 0.4.0. As in NodeAnnouncement"/>
     <data name="holderAddress" id="4" type="text" description="With a refusal, where the node's first process runs"/>
+    <data name="replicaAddresses" id="7" type="text" description="Present with historyId. A line NAME HOST BASE_PORT for each replica that has announced itself to the sender"/>
   </sbe:message>
 
   <sbe:message name="TopologyUpdate" id="12" description="Replica to node">

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.CertificateAuthority;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.config.ClusterConfig;
@@ -32,9 +34,15 @@ final class CertificateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterConfig cluster = clusterOptions.loadCluster();
-    names.stream()
-        .filter(name -> !name.equals(CertificateStore.ADMIN_NAME))
-        .forEach(cluster::getNode);
+    List<String> nodeNames =
+        names.stream().filter(name -> !name.equals(CertificateStore.ADMIN_NAME)).toList();
+    if (nodeNames.stream().map(cluster::findNode).anyMatch(Objects::isNull)) {
+      // Only then, because a renewal must also work while no node accepts the admin certificate.
+      try (AdminClient client = AdminClient.open(cluster)) {
+        cluster = client.resolveCluster();
+      }
+    }
+    nodeNames.forEach(cluster::getNode);
     var store = new CertificateStore(cluster);
     for (String name : names) {
       new CertificateAuthority(store).issueCertificate(name, validity);

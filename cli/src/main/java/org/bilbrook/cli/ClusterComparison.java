@@ -4,14 +4,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.bilbrook.server.node.admin.AdminClient.Reply;
 import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.admin.TopologyPublisher;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.replica.health.PlacementService;
 import org.bilbrook.server.setup.ClusterValues;
 
@@ -70,22 +74,54 @@ final class ClusterComparison {
     status.withObjectProperty("health").withArrayProperty("unmet_conditions").add(condition);
   }
 
-  /** Describes each difference between {@code cluster} and the nodes' {@link ClusterValues}. */
-  static List<String> findDifferences(ClusterConfig cluster, Map<NodeConfig, Reply> replies) {
-    Map<String, String> expectedValues = ClusterValues.describeCluster(cluster);
+  /** Adds an unmet condition to the status of each running node that is no member. */
+  static void addMembershipConditions(MemberView members, Map<NodeConfig, Reply> statuses) {
+    statuses.forEach(
+        (node, reply) -> {
+          if (members.hasMember(node.name())) {
+            return;
+          }
+          if (reply.result() != null) {
+            addCondition(
+                reply.result(), "it is a member (repeat 'member add', or run 'member remove')");
+          } else {
+            statuses.replace(node, new Reply(null, reply.error() + "; it is also no member"));
+          }
+        });
+  }
+
+  /** Describes each node whose entry in {@code file} differs from the logged topology. */
+  static List<String> findMemberDifferences(ClusterConfig file, MemberView members) {
+    Map<String, String> listedValues = ClusterValues.describeCluster(file);
+    Map<String, String> loggedValues = describeMembers(file, members);
+    return listDifferingKeys(listedValues, loggedValues).stream()
+        .map(key -> formatDifference(key, listedValues, loggedValues) + " in the log")
+        .toList();
+  }
+
+  /**
+   * Describes each difference between {@code file} and the nodes' {@link ClusterValues}. The entry
+   * of an ingress or a relay is left out if {@code file} agrees with the log, which every node
+   * follows. A replica's counts, since a start, a restore and a forced recovery depend on it.
+   */
+  static List<String> findDifferences(
+      ClusterConfig file, MemberView members, Map<NodeConfig, Reply> replies) {
+    Map<String, String> expectedValues = ClusterValues.describeCluster(file);
+    Set<String> outdatedKeys = listDifferingKeys(expectedValues, describeMembers(file, members));
     Map<String, List<String>> nodesByDifference = new TreeMap<>();
     for (var entry : replies.entrySet()) {
       JsonNode values = entry.getValue().result();
       if (values == null) {
         continue;
       }
-      Set<String> keys = new TreeSet<>(expectedValues.keySet());
-      values.fieldNames().forEachRemaining(keys::add);
-      for (String key : keys) {
-        String expected = expectedValues.getOrDefault(key, ABSENT);
-        String actual = values.has(key) ? values.path(key).asText() : ABSENT;
-        if (!actual.equals(expected)) {
-          String difference = "%s is %s in this file, but %s".formatted(key, expected, actual);
+      Map<String, String> actualValues = new TreeMap<>();
+      values.properties().forEach(it -> actualValues.put(it.getKey(), it.getValue().asText()));
+      for (String key : listDifferingKeys(expectedValues, actualValues)) {
+        if (!key.startsWith(ClusterValues.NODE_PREFIX)
+            || outdatedKeys.contains(key)
+            || Stream.of(expectedValues, actualValues)
+                .anyMatch(it -> it.getOrDefault(key, ABSENT).startsWith(NodeRole.REPLICA + " "))) {
+          String difference = formatDifference(key, expectedValues, actualValues);
           nodesByDifference
               .computeIfAbsent(difference, _ -> new ArrayList<>())
               .add(entry.getKey().name());
@@ -95,5 +131,28 @@ final class ClusterComparison {
     return nodesByDifference.entrySet().stream()
         .map(entry -> entry.getKey() + " on " + String.join(", ", entry.getValue()))
         .toList();
+  }
+
+  private static Map<String, String> describeMembers(ClusterConfig file, MemberView members) {
+    return ClusterValues.describeCluster(
+        file.withNodes(
+            members.members().stream()
+                .map(it -> it.withParents(it.configuredParents()).toConfig(file))
+                .toList()));
+  }
+
+  private static Set<String> listDifferingKeys(
+      Map<String, String> values, Map<String, String> otherValues) {
+    Set<String> keys = new TreeSet<>(values.keySet());
+    keys.addAll(otherValues.keySet());
+    keys.removeIf(key -> Objects.equals(values.get(key), otherValues.get(key)));
+    return keys;
+  }
+
+  private static String formatDifference(
+      String key, Map<String, String> fileValues, Map<String, String> otherValues) {
+    return "%s is %s in this file, but %s"
+        .formatted(
+            key, fileValues.getOrDefault(key, ABSENT), otherValues.getOrDefault(key, ABSENT));
   }
 }

@@ -47,7 +47,7 @@ final class MemberManager {
   MemberManager(AdminClient client) throws IOException {
     this.client = client;
     leader = new MemberClient(client);
-    file = client.getCluster();
+    file = client.getFile();
     changes = new MemberChanges(file);
     topology = leader.fetchTopology();
   }

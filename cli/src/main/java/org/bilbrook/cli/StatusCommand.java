@@ -1,24 +1,19 @@
 package org.bilbrook.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.bilbrook.server.node.TopologyService;
 import org.bilbrook.server.node.admin.AdminClient;
-import org.bilbrook.server.node.admin.AdminClient.Reply;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.server.node.topology.Member;
+import org.bilbrook.server.node.topology.MemberChanges;
 import org.bilbrook.server.setup.ClusterValues;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,16 +62,21 @@ final class StatusCommand implements Callable<Integer> {
         Thread.sleep(POLL_INTERVAL);
         status = fetchStatus(client);
       }
-      printStatus(status, fetchDifferences(client, status));
+      printStatus(
+          status,
+          fetchDifferences(client, status),
+          ClusterComparison.findMemberDifferences(client.getFile(), client.getMembers()));
       return status.ready() ? 0 : 1;
     }
   }
 
-  private void printStatus(ClusterStatus status, List<String> differences) {
+  private void printStatus(
+      ClusterStatus status, List<String> differences, List<String> memberDifferences) {
     List<String> conflicts = ClusterComparison.findIdentityConflicts(status);
     if (isJson) {
       ObjectNode json = AdminJson.MAPPER.valueToTree(status);
       differences.forEach(json.putArray("configuration_differences")::add);
+      memberDifferences.forEach(json.putArray("member_differences")::add);
       conflicts.forEach(json.putArray("identity_conflicts")::add);
       System.out.println(json.toPrettyString());
       return;
@@ -86,6 +86,10 @@ final class StatusCommand implements Callable<Integer> {
       System.out.print("\n" + status.formatAllGateways());
     }
     conflicts.forEach(conflict -> System.out.println("Duplicate identity: " + conflict + "."));
+    if (!memberDifferences.isEmpty()) {
+      System.out.println("This cluster file differs from the members:");
+      memberDifferences.forEach(difference -> System.out.println("  " + difference));
+    }
     if (!differences.isEmpty()) {
       System.out.println("Some nodes started with another cluster file:");
       differences.forEach(difference -> System.out.println("  " + difference));
@@ -93,53 +97,41 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private ClusterStatus fetchStatus(AdminClient client) throws IOException {
-    ClusterConfig cluster = client.getCluster();
+    AdminClient.Resolution resolution = client.resolveMembers(REPLY_TIMEOUT);
+    ClusterConfig cluster = resolution.view().applyTo(client.getFile());
     List<NodeConfig> nodes = new ArrayList<>(cluster.getNodes());
-    excludedNames.forEach(name -> nodes.remove(cluster.getNode(name)));
+    for (String name : excludedNames) {
+      if (client.getFile().findNode(name) == null && resolution.view().version() > 0) {
+        MemberChanges.getMember(resolution.view().toTopology(), name);
+      }
+      nodes.removeIf(node -> node.name().equals(name));
+    }
     var statuses = client.callNodes(nodes, NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
-    retryMovedNodes(client, statuses);
+    ClusterComparison.addMembershipConditions(resolution.view(), statuses);
     ClusterComparison.addReachabilityConditions(statuses);
-    return ClusterStatus.summarizeCluster(cluster.getName(), statuses);
-  }
-
-  /** Asks each node that has not replied at its address in the logged topology, if that differs. */
-  private static void retryMovedNodes(AdminClient client, Map<NodeConfig, Reply> statuses)
-      throws IOException {
-    JsonNode members =
-        statuses.values().stream()
-            .map(Reply::result)
-            .filter(Objects::nonNull)
-            .map(status -> status.path(TopologyService.STATUS_SECTION))
-            .max(Comparator.comparingLong(topology -> topology.path("version").asLong()))
-            .orElse(MissingNode.getInstance())
-            .path("members");
-    for (JsonNode json : members) {
-      Member member = AdminJson.MAPPER.treeToValue(json, Member.class);
-      NodeConfig listed = client.getCluster().findNode(member.name());
-      Reply reply = statuses.get(listed);
-      NodeConfig moved = member.toConfig(client.getCluster());
-      if (listed != null
-          && reply != null
-          && reply.result() == null
-          && !(moved.host().equals(listed.host()) && moved.ports().equals(listed.ports()))) {
-        statuses.put(
-            listed,
-            client
-                .callNodes(List.of(moved), NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT)
-                .get(moved));
+    ClusterStatus status = ClusterStatus.summarizeCluster(cluster.getName(), statuses);
+    if (resolution.leader() == null && status.leader() != null) {
+      // Only the leader is sure to know every member.
+      AdminClient.Resolution repeated = client.resolveMembers(REPLY_TIMEOUT);
+      if (repeated.leader() != null && !repeated.view().equals(resolution.view())) {
+        return fetchStatus(client);
       }
     }
+    return status;
   }
 
   private static List<String> fetchDifferences(AdminClient client, ClusterStatus status)
       throws IOException {
-    ClusterConfig cluster = client.getCluster();
+    ClusterConfig cluster = client.getMembers().applyTo(client.getFile());
     List<NodeConfig> runningNodes =
         status.nodes().stream()
             .filter(node -> !node.details().isMissingNode())
-            .map(node -> cluster.getNode(node.name()))
+            .map(node -> cluster.findNode(node.name()))
+            .filter(Objects::nonNull)
             .toList();
     return ClusterComparison.findDifferences(
-        cluster, client.callNodes(runningNodes, ClusterValues.COMMAND, Map.of(), REPLY_TIMEOUT));
+        client.getFile(),
+        client.getMembers(),
+        client.callNodes(runningNodes, ClusterValues.COMMAND, Map.of(), REPLY_TIMEOUT));
   }
 }

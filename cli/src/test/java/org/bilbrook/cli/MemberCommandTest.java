@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -102,6 +105,16 @@ class MemberCommandTest {
     String key = Files.readString(file.resolveSibling("certificates/second.key"));
     Files.writeString(file, original);
     assertTrue(runCommand("member", "list").contains("second is a member, but not in this"));
+    CommandResult status = CommandResult.runCommand("status", "--config=" + file);
+    assertEquals(1, status.exitStatus(), status::toString);
+    assertTrue(status.toString().contains("node second is absent in this file"), status::toString);
+    CommandResult addition =
+        CommandResult.runCommand(
+            "firm", "add", "acme", "--output-directory=" + directory, "--config=" + file);
+    assertTrue(addition.toString().contains("second"), addition::toString);
+    CommandResult upgrade = CommandResult.runCommand("upgrade", "finalize", "--config=" + file);
+    assertTrue(
+        upgrade.toString().contains("not connected to the leader: second"), upgrade::toString);
     runCommand("member", "add", "second", "--role=ingress", "--host=127.0.0.1");
     assertEquals(extended, Files.readString(file));
     assertEquals(key, Files.readString(file.resolveSibling("certificates/second.key")));
@@ -131,6 +144,11 @@ class MemberCommandTest {
       assertEquals("learner", findState("replica-4"));
       runCommand("member", "replace", "replica-1", "replica-4");
       assertTrue(Files.exists(file.resolveSibling("fences/replica-4")));
+      String status = runCommand("status", "--wait=90s");
+      assertTrue(status.contains("node replica-1 is absent in this file, but replica"), status);
+      String metrics = fetchMetrics("replica-2");
+      assertTrue(metrics.contains("lag_bytes{follower=\"replica-4\"}"), metrics);
+      assertFalse(metrics.contains("lag_bytes{follower=\"replica-1\"}"), metrics);
       addReplica("replica-5");
       addReplica("replica-6");
       Polling.waitUntil("replica-6 votes", () -> findState("replica-6").equals("active"));
@@ -190,6 +208,14 @@ class MemberCommandTest {
     runCommand("member", "add", name, "--role=replica", "--host=127.0.0.1", allocatePorts());
     startNode(name);
     runCommand("status", "--wait=90s");
+  }
+
+  private String fetchMetrics(String name) throws IOException {
+    int port = cluster.getConfig().getNode(name).ports().getHttpPort();
+    try (InputStream input =
+        URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 
   private String findState(String name) {

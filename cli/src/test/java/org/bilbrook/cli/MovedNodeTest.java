@@ -12,6 +12,7 @@ import org.agrona.CloseHelper;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.server.node.admin.FirmSpec;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
@@ -81,6 +82,30 @@ class MovedNodeTest {
   }
 
   @Test
+  void replicasFindEachOtherWithoutLeaderAndCommandsFollowThem() throws Exception {
+    ClusterConfig file = cluster.getConfig();
+    String config = "--config=" + file.getFile();
+    List.of("ingress-1", "replica-2", "replica-3").forEach(name -> cluster.getNode(name).kill());
+
+    // Only replica-1 has the address that the files of the others list.
+    try (CommandProcess _ =
+            startMovedNode(file.getNode("replica-2"), ports.allocatePorts(9), false);
+        CommandProcess _ = startMovedNode(file.getNode("replica-3"), ports.allocatePorts(9));
+        CommandProcess _ = startMovedNode(file.getNode("ingress-1"), ports.allocatePorts(9))) {
+      String status = waitUntilReady();
+      assertTrue(status.contains("This cluster file differs from the members"), status);
+      runSuccessfully("log", "transfer", "replica-3", config);
+      runSuccessfully("log", "replace", "replica-1", config);
+      runSuccessfully("halt", config);
+      runSuccessfully("resume", config);
+      runSuccessfully("firm", "add", "acme", "--output-directory=" + directory, config);
+
+      Credentials credentials = Credentials.load(directory.resolve("acme.credentials"));
+      assertTrue(OrderSender.sendOrders(credentials, 0, 1, 10).size() >= 10);
+    }
+  }
+
+  @Test
   void participantFindsMovedRelayWithoutNewCredentials() throws Exception {
     List<Credentials> firms =
         cluster.addFirms(
@@ -107,14 +132,19 @@ class MovedNodeTest {
     return runSuccessfully("status", "--wait=90s", "--config=" + cluster.getConfig().getFile());
   }
 
-  /** Starts {@code node} on an empty data directory, with a cluster file of its own. */
   private CommandProcess startMovedNode(NodeConfig node, int basePort) throws IOException {
+    return startMovedNode(node, basePort, true);
+  }
+
+  /** Starts {@code node} with a cluster file of its own. */
+  private CommandProcess startMovedNode(NodeConfig node, int basePort, boolean isDiskLost)
+      throws IOException {
     Path file = cluster.getConfig().getFile();
     String text =
         Files.readString(file)
             .replace(
                 "base_port = " + node.ports().basePort() + "\n", "base_port = " + basePort + "\n")
-            .replace("data/" + node.name(), "data/moved-" + node.name());
+            .replace("data/" + node.name(), (isDiskLost ? "data/moved-" : "data/") + node.name());
     Path movedFile = Files.writeString(file.resolveSibling(basePort + ".toml"), text);
     return new CommandProcess(directory, "node", "--config=" + movedFile, "--name=" + node.name());
   }

@@ -13,14 +13,14 @@ import org.bilbrook.transport.Security;
  * @param local this replica, whose certificate must carry its name, with the addresses to bind
  * @param members the replicas in file order, this one included, with the addresses to connect to
  * @param serverSecurity for both listeners; must authenticate the peer
- * @param clientSecurity gives the security for a connection to the named replica
+ * @param clientSecurity gives the security for a connection to a replica
  */
 public record LogMembership(
     String clusterName,
     Member local,
     List<Member> members,
     Security serverSecurity,
-    Function<String, Security> clientSecurity) {
+    Function<Member, Security> clientSecurity) {
 
   /**
    * One replica.

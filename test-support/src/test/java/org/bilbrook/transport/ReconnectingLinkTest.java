@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,27 @@ class ReconnectingLinkTest {
     startServer();
     simulation.runUntil(link::isConnected, 101 * MS);
     assertEquals(0, link.getFailureCount());
+  }
+
+  @Test
+  void abandonsAttemptAtSilentHostOncePeerHasAnotherAddress() {
+    startServer();
+    simulation.createNetwork("lost");
+    simulation.isolateHost("lost");
+    var lostAddress = InetSocketAddress.createUnresolved("lost", 1);
+    var addresses = new AtomicReference<>(List.of(lostAddress));
+    TlsMaterial material =
+        new TestCertificates().createAnonymousMaterial().withLocator((_, _, _) -> addresses::get);
+    var movedLink =
+        new ReconnectingLink(
+            clientNetwork, lostAddress, Security.forPeer(material, "peer", 1), client);
+    clientNetwork.addAgent(movedLink);
+    simulation.runFor(500 * MS);
+    assertEquals(0, movedLink.getFailureCount());
+
+    addresses.set(List.of(ADDRESS, lostAddress));
+
+    simulation.runUntil(() -> movedLink.getAddress().equals(ADDRESS), 100 * MS);
   }
 
   @Test

@@ -1,19 +1,26 @@
 package org.bilbrook.transport;
 
 import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Finds a named peer that may have moved. Thread-safe. */
 public interface PeerLocator {
   /** For peers that never move. */
-  PeerLocator FIXED = (peerName, address, failureCount) -> address;
+  PeerLocator FIXED =
+      (peerName, address, portOffset) -> {
+        List<InetSocketAddress> addresses = List.of(address);
+        return () -> addresses;
+      };
 
   /**
-   * Returns the address for the next attempt to connect, or null to postpone the attempt.
+   * Returns one thread's source of the addresses of a peer's port, preferred first. It is cheap to
+   * poll, and returns the same list until it has new information. An empty list postpones the next
+   * attempt.
    *
-   * @param address the configured address of one of the peer's ports
-   * @param failureCount the number of attempts that have failed since the last connection
+   * @param address the configured address of the port
+   * @param portOffset its distance from the peer's first port, which a move does not change
    */
-  @Nullable InetSocketAddress locatePeer(
-      String peerName, InetSocketAddress address, int failureCount);
+  Supplier<List<InetSocketAddress>> locatePort(
+      String peerName, InetSocketAddress address, int portOffset);
 }

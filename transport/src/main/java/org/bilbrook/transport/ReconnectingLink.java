@@ -1,7 +1,9 @@
 package org.bilbrook.transport;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,12 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   private final ConnectionHandler handler;
   private final TimeoutClock timeoutClock;
   private final ConnectionHandler eventForwarder = new EventForwarder();
-  private final InetSocketAddress configuredAddress;
+  private final Supplier<List<InetSocketAddress>> addressSource;
+
+  /** The peer's addresses, which consecutive failed attempts use in turn. */
+  private List<InetSocketAddress> addresses = List.of();
+
+  private int addressIndex;
 
   /** The target of the latest attempt. */
   private InetSocketAddress address;
@@ -56,7 +63,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
   public ReconnectingLink(
       Network network, InetSocketAddress address, Security security, ConnectionHandler handler) {
     this.network = network;
-    configuredAddress = address;
+    addressSource = security.locatePort(address);
     this.address = address;
     this.security = security;
     this.handler = handler;
@@ -135,13 +142,15 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     }
     long nowNs = network.getClock().nanoTime();
     long elapsedNs = nowNs - lastEventTimeNs;
+    if (!isEstablished) {
+      updateAddresses();
+    }
     if (connection == null) {
-      InetSocketAddress target =
-          elapsedNs < retryDelayNs ? null : security.locatePeer(configuredAddress, failureCount);
-      if (target == null) {
+      if (elapsedNs < retryDelayNs || addresses.isEmpty()) {
         return 0;
       }
-      address = target;
+      address = addresses.get(addressIndex);
+      addressIndex = (addressIndex + 1) % addresses.size();
       recordEvent(nowNs);
       connection = network.connect(address, security, eventForwarder);
       return 1;
@@ -176,6 +185,19 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     reconnect("link closed");
   }
 
+  /** A host that is off does not refuse an attempt, so one that is outdated is abandoned. */
+  @SuppressWarnings("ReferenceEquality") // New information replaces the instance.
+  private void updateAddresses() {
+    List<InetSocketAddress> current = addressSource.get();
+    if (current != addresses) {
+      addresses = current;
+      addressIndex = 0;
+      if (!current.isEmpty() && !current.get(0).equals(address)) {
+        reconnect("the peer has another address");
+      }
+    }
+  }
+
   private long computeConnectTimeoutNs() {
     return (long) Math.scalb((double) connectTimeoutNs, failureCount);
   }
@@ -196,6 +218,7 @@ public final class ReconnectingLink implements Agent, AutoCloseable {
     public void onConnected(Connection established) {
       isEstablished = true;
       failureCount = 0;
+      addressIndex = 0;
       connectedTimeNs = network.getClock().nanoTime();
       handshakeDurationNs = connectedTimeNs - lastEventTimeNs;
       recordEvent(connectedTimeNs);

@@ -1,15 +1,19 @@
 package org.bilbrook.transport;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** How one side of a connection is protected: not at all, or by TLS 1.3 under the cluster CA. */
 public final class Security {
+  private static final int NO_BASE_PORT = 0;
+
   /** Plain TCP, for data that is already encrypted and authenticated. */
-  public static final Security PLAIN = new Security(null, null, false);
+  public static final Security PLAIN = new Security(null, null, false, NO_BASE_PORT);
 
   // AES-128 first: it needs 10 rounds where AES-256 needs 14.
   private static final String[] CIPHER_SUITES = {
@@ -20,11 +24,14 @@ public final class Security {
   private final @Nullable TlsMaterial material;
   private final @Nullable String expectedPeerName;
   private final boolean isClientCertificateRequired;
+  private final int peerBasePort;
 
   private Security(
       @Nullable TlsMaterial material,
       @Nullable String expectedPeerName,
-      boolean isClientCertificateRequired) {
+      boolean isClientCertificateRequired,
+      int peerBasePort) {
+    this.peerBasePort = peerBasePort;
     this.material = material;
     this.expectedPeerName = expectedPeerName;
     this.isClientCertificateRequired = isClientCertificateRequired;
@@ -32,7 +39,7 @@ public final class Security {
 
   /** For a listener whose clients present no certificate. */
   public static Security forServer(TlsMaterial material) {
-    return new Security(requireIdentity(material), null, false);
+    return new Security(requireIdentity(material), null, false, NO_BASE_PORT);
   }
 
   /**
@@ -40,7 +47,7 @@ public final class Security {
    * authorizes them by {@link Connection#getPeerName()}.
    */
   public static Security forMutualServer(TlsMaterial material) {
-    return new Security(requireIdentity(material), null, true);
+    return new Security(requireIdentity(material), null, true, NO_BASE_PORT);
   }
 
   /**
@@ -48,14 +55,26 @@ public final class Security {
    * common name {@code expectedPeerName}. The client presents its certificate if it has one.
    */
   public static Security forClient(TlsMaterial material, String expectedPeerName) {
-    return new Security(material, expectedPeerName, false);
+    return new Security(material, expectedPeerName, false, NO_BASE_PORT);
   }
 
-  /** Applies the material's {@link PeerLocator} to the expected peer. */
-  public @Nullable InetSocketAddress locatePeer(InetSocketAddress address, int failureCount) {
-    return material == null || expectedPeerName == null
-        ? address
-        : material.getLocator().locatePeer(expectedPeerName, address, failureCount);
+  /**
+   * Like {@link #forClient}, for a link that follows its peer through the material's {@link
+   * PeerLocator}.
+   *
+   * @param peerBasePort the peer's first port at the link's configured address
+   */
+  public static Security forPeer(TlsMaterial material, String peerName, int peerBasePort) {
+    return new Security(material, peerName, false, peerBasePort);
+  }
+
+  /** See {@link PeerLocator#locatePort}. Only the peer of {@link #forPeer} can move. */
+  public Supplier<List<InetSocketAddress>> locatePort(InetSocketAddress address) {
+    return material == null || expectedPeerName == null || peerBasePort == NO_BASE_PORT
+        ? PeerLocator.FIXED.locatePort("", address, 0)
+        : material
+            .getLocator()
+            .locatePort(expectedPeerName, address, address.getPort() - peerBasePort);
   }
 
   @Nullable String getExpectedPeerName() {

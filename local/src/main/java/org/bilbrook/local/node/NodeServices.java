@@ -31,7 +31,7 @@ final class NodeServices {
       case RELAY -> startRelay(runtime);
     }
     runtime.addAdminCommand(
-        ClusterValues.COMMAND, _ -> ClusterValues.describeCluster(runtime.getTopology()));
+        ClusterValues.COMMAND, _ -> ClusterValues.describeCluster(runtime.getCluster()));
     for (String key : SettingsTables.findRemovedKeys(runtime.getCluster())) {
       LOG.warn("{} has no effect in this release; remove it from the cluster file", key);
     }

@@ -46,7 +46,7 @@ final class PeerDialer {
           new ReconnectingLink(
               network,
               peer.member.logAddress(),
-              membership.clientSecurity().apply(peer.name),
+              membership.clientSecurity().apply(peer.member),
               new FlowHandler(index));
       links[index].setConnectTimeoutNs(timeoutNs);
     }

@@ -74,8 +74,7 @@ public final class HistoryAgent implements Agent {
     chunkIntervalNs =
         TimeUnit.SECONDS.toNanos(context.getChunkLength()) / settings.backfillRateBytes();
     this.peers = peers;
-    linkFactory =
-        peer -> new HistoryLink(network, peer, membership.clientSecurity().apply(peer.name()));
+    linkFactory = peer -> new HistoryLink(network, peer, membership.clientSecurity().apply(peer));
     new HistoryServer(disk, history, membership, peers, segmentLength, context.getChunkLength())
         .listen(network);
     nextStepNs = network.getClock().nanoTime();

@@ -1,7 +1,8 @@
 package org.bilbrook.log.history;
 
 import java.net.InetSocketAddress;
-import java.util.Objects;
+import java.util.List;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.bilbrook.log.LogMembership;
 import org.bilbrook.transport.Connection;
@@ -15,6 +16,7 @@ final class HistoryLink implements ConnectionHandler {
   private final Network network;
   private final LogMembership.Member peer;
   private final Security security;
+  private final Supplier<List<InetSocketAddress>> addressSource;
   private @Nullable Connection connection;
 
   /** The attempts since a connection was last established. */
@@ -27,6 +29,7 @@ final class HistoryLink implements ConnectionHandler {
     this.network = network;
     this.peer = peer;
     this.security = security;
+    addressSource = security.locatePort(peer.historyAddress());
   }
 
   String getName() {
@@ -36,10 +39,12 @@ final class HistoryLink implements ConnectionHandler {
   /** Sends a request; {@code handler} gets its one reply or the close of the connection. */
   void sendRequest(ConnectionHandler handler, DirectBuffer buffer, int length) {
     if (connection == null || connection.isClosed()) {
-      InetSocketAddress address = security.locatePeer(peer.historyAddress(), attemptCount++);
-      connection =
-          network.connect(
-              Objects.requireNonNullElse(address, peer.historyAddress()), security, this);
+      List<InetSocketAddress> addresses = addressSource.get();
+      InetSocketAddress address =
+          addresses.isEmpty()
+              ? peer.historyAddress()
+              : addresses.get(Math.floorMod(attemptCount++, addresses.size()));
+      connection = network.connect(address, security, this);
     }
     requester = handler;
     connection.send(buffer, 0, length);

@@ -148,6 +148,11 @@ public final class LogReplica implements ReplicatedLog {
     return consensus;
   }
 
+  /** Returns the state of the epoch whose identifier {@link #getEpoch} returns. */
+  public Epoch getEpochState() {
+    return delivery.getEpoch();
+  }
+
   /** Returns the committed configuration, or null unless this replica has committed as leader. */
   public @Nullable Configuration getConfiguration() {
     return consensus.getSummary().configuration();

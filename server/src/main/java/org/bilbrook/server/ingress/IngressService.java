@@ -76,7 +76,7 @@ public final class IngressService {
             replica ->
                 new IngressConfig.Replica(
                     replica.getAddress(replica.ports().getSequencerPort()),
-                    Security.forClient(context.getTlsMaterial(), replica.name())),
+                    replica.createPeerSecurity(context.getTlsMaterial())),
             _ -> {});
     return new IngressConfig(
         context.getCluster().getSourceId(node, workerIndex),

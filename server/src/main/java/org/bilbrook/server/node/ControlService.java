@@ -59,7 +59,9 @@ public final class ControlService {
       RegistryCommands.addCommands(runtime.getDispatcher(), store, runtime.getMarketClock());
     }
     runtime.addStatus("health", () -> getHealth(runtime, store));
-    runtime.addAdminCommand(NodeHealth.COMMAND, _ -> getHealth(runtime, store));
+    runtime.addAdminCommand(
+        NodeHealth.COMMAND,
+        arguments -> getHealth(runtime, store).createReply(arguments, runtime.getTopology()));
     runtime.addAdminCommand(NodeHealth.STATUS_COMMAND, _ -> runtime.collectStatus());
 
     network.listen(
@@ -96,7 +98,7 @@ public final class ControlService {
     return new RegistrySubscriber(
         network,
         context.getTopology(),
-        replica -> Security.forClient(context.getTlsMaterial(), replica.name()),
+        replica -> replica.createPeerSecurity(context.getTlsMaterial()),
         registry,
         context.getWitnessStore(),
         context.getMarketClock()::getUtcTimeMs);

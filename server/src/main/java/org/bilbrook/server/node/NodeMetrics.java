@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.bilbrook.transport.DurationHistogram;
 
 /**
@@ -38,6 +40,7 @@ public final class NodeMetrics implements MultiCollector {
   private static final String NAME_PREFIX = "bilbrook_";
 
   private final Map<String, Family> families = new TreeMap<>();
+  private final Map<String, Supplier<Family>> labeledFamilies = new TreeMap<>();
   private final Map<String, HistogramFamily> histogramFamilies = new TreeMap<>();
 
   /** Adds a monotonic counter; {@code labels} alternates names and values. */
@@ -48,6 +51,24 @@ public final class NodeMetrics implements MultiCollector {
   /** Adds a gauge; {@code labels} alternates names and values. */
   public void addGauge(String name, String help, DoubleSupplier value, String... labels) {
     addSeries(false, name, help, value, labels);
+  }
+
+  /** Adds a gauge with one series for each of the current {@code labelValues}. */
+  public synchronized void addLabeledGauge(
+      String name,
+      String help,
+      String labelName,
+      Supplier<List<String>> labelValues,
+      ToDoubleFunction<String> value) {
+    labeledFamilies.put(
+        NAME_PREFIX + name,
+        () ->
+            new Family(
+                false,
+                help,
+                labelValues.get().stream()
+                    .map(it -> new Series(() -> value.applyAsDouble(it), List.of(labelName, it)))
+                    .toList()));
   }
 
   /** Adds a histogram in seconds; {@code labels} alternates names and values. */
@@ -66,6 +87,7 @@ public final class NodeMetrics implements MultiCollector {
         (name, family) ->
             snapshots.add(
                 family.isCounter() ? collectCounter(name, family) : collectGauge(name, family)));
+    labeledFamilies.forEach((name, family) -> snapshots.add(collectGauge(name, family.get())));
     histogramFamilies.forEach((name, family) -> snapshots.add(collectHistogram(name, family)));
     return new MetricSnapshots(snapshots);
   }

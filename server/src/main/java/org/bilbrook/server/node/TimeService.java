@@ -130,7 +130,7 @@ public final class TimeService {
                   new TimeMesh.Member(
                       it.name(),
                       it.getAddress(it.ports().getTimePort(it.role())),
-                      Security.forClient(context.getTlsMaterial(), it.name()),
+                      it.createPeerSecurity(context.getTlsMaterial()),
                       it.role() == NodeRole.RELAY))
           .toList();
     }

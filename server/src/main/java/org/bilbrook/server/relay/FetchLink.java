@@ -22,7 +22,6 @@ import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.ReconnectingLink;
-import org.bilbrook.transport.Security;
 import org.jspecify.annotations.Nullable;
 
 /** A relay's connection to the {@link FetchServer} of a replica or another edge relay. */
@@ -56,7 +55,7 @@ final class FetchLink implements ConnectionHandler {
         new ReconnectingLink(
             node.network(),
             source.getAddress(port),
-            Security.forClient(node.tlsMaterial(), source.name()),
+            source.createPeerSecurity(node.tlsMaterial()),
             this);
     link.setRetryDelayNs(MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
   }

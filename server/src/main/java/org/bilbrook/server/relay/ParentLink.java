@@ -86,7 +86,7 @@ final class ParentLink implements ConnectionHandler {
         new ReconnectingLink(
             node.network(),
             parent.getAddress(port),
-            Security.forClient(node.tlsMaterial(), parent.name()),
+            parent.createPeerSecurity(node.tlsMaterial()),
             handler);
     link.setIdleTimeoutNs(ChildRelays.IDLE_TIMEOUT_NS);
     link.setConnectTimeoutNs(CONNECT_TIMEOUT_NS);

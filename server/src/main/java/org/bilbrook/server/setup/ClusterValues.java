@@ -5,33 +5,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.config.SettingsBinder;
-import org.bilbrook.server.node.topology.LiveTopology;
 
 /** The values in effect that should be equal in every copy of the cluster file. */
 public final class ClusterValues {
   /** The admin command that returns a node's values. */
   public static final String COMMAND = "node.configuration";
 
-  private ClusterValues() {}
+  /** The start of the key of a node, which its name follows. */
+  public static final String NODE_PREFIX = "node ";
 
-  /**
-   * Describes a running node's file, with the nodes of its topology. It starts from the replicas'
-   * addresses in the file, so those count.
-   */
-  public static Map<String, String> describeCluster(LiveTopology topology) {
-    ClusterConfig file = topology.getFile();
-    return describeCluster(
-        file.withNodes(
-            topology.get().members().stream()
-                .map(
-                    it ->
-                        it.role() == NodeRole.REPLICA && file.findNode(it.name()) != null
-                            ? file.getNode(it.name())
-                            : it.withParents(it.configuredParents()).toConfig(file))
-                .toList()));
-  }
+  private ClusterValues() {}
 
   /** Returns the name, each setting and each node, without the keys that only its host reads. */
   public static Map<String, String> describeCluster(ClusterConfig cluster) {
@@ -40,7 +24,7 @@ public final class ClusterValues {
     values.put("name", cluster.getName());
     for (NodeConfig node : cluster.getNodes()) {
       values.put(
-          "node " + node.name(),
+          NODE_PREFIX + node.name(),
           "%s at %s:%d (zone %s, threads %d, parents %s%s)"
               .formatted(
                   node.role(),

@@ -2,7 +2,7 @@ package org.bilbrook.server.node.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,13 +11,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.agrona.DirectBuffer;
-import org.bilbrook.protocol.sbe.admin.CommandReplyDecoder;
+import java.util.stream.Stream;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
-import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.transport.Connection;
-import org.bilbrook.transport.ConnectionHandler;
+import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Security;
@@ -42,7 +39,17 @@ public final class AdminClient implements AutoCloseable {
    */
   public record Reply(@Nullable JsonNode result, String error) {}
 
-  private final ClusterConfig cluster;
+  /**
+   * The result of a search for the members.
+   *
+   * @param leader the replica whose view it is; null if none leads
+   * @param reasons why each replica that was asked is not the leader, by name
+   */
+  public record Resolution(
+      MemberView view, @Nullable NodeConfig leader, Map<String, String> reasons) {}
+
+  private final ClusterConfig file;
+  private final ClusterResolver resolver;
   private final TlsMaterial material;
   private final Network network = new NioNetwork();
   private final AdminCodec codec = new AdminCodec();
@@ -57,12 +64,29 @@ public final class AdminClient implements AutoCloseable {
 
   /** Creates a client that presents the certificate in {@code material}. */
   public AdminClient(ClusterConfig cluster, TlsMaterial material) {
-    this.cluster = cluster;
+    file = cluster;
+    resolver = new ClusterResolver(this, cluster);
     this.material = material;
   }
 
-  public ClusterConfig getCluster() {
-    return cluster;
+  /** Returns the operator's cluster file, whose list of nodes may be outdated. */
+  public ClusterConfig getFile() {
+    return file;
+  }
+
+  /** Returns the members that the last {@link #findLeader} or {@link #resolveMembers} found. */
+  public synchronized MemberView getMembers() {
+    return resolver.getView();
+  }
+
+  /** Asks the running nodes for the members and their addresses. It needs no leader. */
+  public synchronized Resolution resolveMembers(Duration replyTimeout) throws IOException {
+    return resolver.resolveMembers(replyTimeout);
+  }
+
+  /** Returns the cluster file with the current nodes; see {@link MemberView#applyTo}. */
+  public ClusterConfig resolveCluster() throws IOException {
+    return resolveMembers(HEALTH_TIMEOUT).view().applyTo(file);
   }
 
   /**
@@ -90,21 +114,14 @@ public final class AdminClient implements AutoCloseable {
 
   /** Returns the first replica that reports that it leads, or throws after {@code timeout}. */
   public NodeConfig findLeader(Duration timeout) throws IOException {
-    Predicate<JsonNode> isLeader = result -> NodeHealth.fromJson(result).isLeader();
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (true) {
-      Map<String, String> reasons = new LinkedHashMap<>();
-      List<NodeConfig> replicas = cluster.getNodes(NodeRole.REPLICA);
-      for (var entry :
-          callUntil(replicas, NodeHealth.COMMAND, Map.of(), HEALTH_TIMEOUT, isLeader).entrySet()) {
-        Reply reply = entry.getValue();
-        if (reply.result() != null && isLeader.test(reply.result())) {
-          return entry.getKey();
-        }
-        reasons.put(entry.getKey().name(), reply.result() == null ? reply.error() : "not leader");
+      Resolution resolution = resolveMembers(HEALTH_TIMEOUT);
+      if (resolution.leader() != null) {
+        return resolution.leader();
       }
       if (System.nanoTime() - deadlineNs >= 0) {
-        throw new IOException("the cluster has no leader: " + reasons);
+        throw new IOException("the cluster has no leader: " + resolution.reasons());
       }
       awaitRetry();
     }
@@ -161,7 +178,8 @@ public final class AdminClient implements AutoCloseable {
     network.close();
   }
 
-  private synchronized Map<NodeConfig, Reply> callUntil(
+  /** Like {@link #callNodes}, but returns at the first result that {@code isSufficient}. */
+  synchronized Map<NodeConfig, Reply> callUntil(
       List<NodeConfig> nodes,
       String command,
       Map<String, String> arguments,
@@ -173,15 +191,12 @@ public final class AdminClient implements AutoCloseable {
     while (network.poll() > 0) {
       Thread.onSpinWait();
     }
-    requestId++;
+    var request = new NodeSession.Request(++requestId, command, encodedArguments);
     List<NodeSession> pending = nodes.stream().map(this::openSession).toList();
-    for (NodeSession session : pending) {
-      session.reply = null;
-      codec.sendRequest(session.connection, requestId, command, encodedArguments);
-    }
+    pending.forEach(session -> session.sendRequest(request));
     network.flush();
     long deadlineNs = System.nanoTime() + timeout.toNanos();
-    while (pending.stream().anyMatch(session -> session.reply == null)
+    while (pending.stream().anyMatch(session -> session.getReply() == null)
         && pending.stream().noneMatch(session -> session.hasResult(isSufficient))
         && System.nanoTime() - deadlineNs < 0) {
       network.awaitAndPoll(POLL_TIMEOUT_NS);
@@ -189,67 +204,29 @@ public final class AdminClient implements AutoCloseable {
     Reply timeoutReply = new Reply(null, "no reply within " + timeout.toMillis() + " ms");
     Map<NodeConfig, Reply> replies = new LinkedHashMap<>();
     for (int index = 0; index < nodes.size(); index++) {
-      Reply reply = pending.get(index).reply;
+      Reply reply = pending.get(index).getReply();
       replies.put(nodes.get(index), reply == null ? timeoutReply : reply);
     }
     return replies;
   }
 
+  /** The file's address may be the only one that the operator's host can reach. */
   private NodeSession openSession(NodeConfig node) {
+    List<InetSocketAddress> addresses =
+        Stream.of(resolver.getCluster().findNode(node.name()), node, file.findNode(node.name()))
+            .filter(Objects::nonNull)
+            .map(it -> it.getAddress(it.ports().getAdminPort()))
+            .distinct()
+            .toList();
     NodeSession session = sessions.get(node.name());
-    if (session != null && !session.node.equals(node)) {
-      session.connection.close("the node has moved");
+    if (session != null && session.isUsable(addresses)) {
+      return session;
     }
-    if (session == null || session.connection.isClosed()) {
-      session = new NodeSession(node);
-      sessions.put(node.name(), session);
+    if (session != null) {
+      session.close();
     }
+    session = new NodeSession(network, codec, Security.forClient(material, node.name()), addresses);
+    sessions.put(node.name(), session);
     return session;
-  }
-
-  private final class NodeSession implements ConnectionHandler {
-    private final NodeConfig node;
-    private final Connection connection;
-    private @Nullable Reply reply;
-
-    NodeSession(NodeConfig node) {
-      this.node = node;
-      connection =
-          network.connect(
-              node.getAddress(node.ports().getAdminPort()),
-              Security.forClient(material, node.name()),
-              this);
-      connection.setMaxMessageLength(AdminCodec.MAX_MESSAGE_LENGTH);
-    }
-
-    boolean hasResult(Predicate<JsonNode> condition) {
-      return reply != null && reply.result() != null && condition.test(reply.result());
-    }
-
-    @Override
-    public void onMessage(
-        Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-      codec.readHeader(buffer, offset, length);
-      CommandReplyDecoder decoder = codec.readBody(new CommandReplyDecoder());
-      if (decoder.requestId() != requestId) {
-        return;
-      }
-      String body = new String(AdminCodec.readBytes(decoder::wrapBody), StandardCharsets.UTF_8);
-      try {
-        reply =
-            decoder.isError() != 0
-                ? new Reply(null, body)
-                : new Reply(AdminJson.MAPPER.readTree(body), "");
-      } catch (IOException e) {
-        reply = new Reply(null, "the reply is not JSON: " + e.getMessage());
-      }
-    }
-
-    @Override
-    public void onClosed(Connection source, String reason) {
-      if (reply == null) {
-        reply = new Reply(null, reason);
-      }
-    }
   }
 }

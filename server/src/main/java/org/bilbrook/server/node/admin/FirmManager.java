@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.LiveTopology;
 
 /**
  * Changes the firm registry of a running cluster, retrying across leader failures. Tokens are
@@ -35,7 +37,7 @@ public final class FirmManager {
     this.client = client;
     this.timeout = timeout;
     this.caCertificate =
-        new CertificateStore(client.getCluster()).loadCertificate(CertificateStore.CA_NAME);
+        new CertificateStore(client.getFile()).loadCertificate(CertificateStore.CA_NAME);
   }
 
   /** Returns the leader's registry. */
@@ -89,7 +91,8 @@ public final class FirmManager {
         caCertificate,
         List.of(),
         List.of(),
-        client.getCluster().getRelayEndpoints(RegistryEditor.getFirm(registry, name).id()));
+        selectServers(NodeRole.RELAY)
+            .getRelayEndpoints(RegistryEditor.getFirm(registry, name).id()));
   }
 
   /** Ends the sessions of the firm's read-only token, and refuses its logons. */
@@ -143,7 +146,7 @@ public final class FirmManager {
    */
   public List<String> awaitPropagation() throws IOException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
-    List<NodeConfig> unconfirmedNodes = client.getCluster().getNodes();
+    List<NodeConfig> unconfirmedNodes = client.getMembers().applyTo(client.getFile()).getNodes();
     while (true) {
       Duration remainingTime = Duration.ofNanos(deadlineNs - System.nanoTime());
       Map<NodeConfig, NodeHealth> stale = client.getHealth(unconfirmedNodes, remainingTime);
@@ -242,7 +245,6 @@ public final class FirmManager {
 
   private Credentials createCredentials(FirmRegistry registry, String name, String token) {
     Firm firm = RegistryEditor.getFirm(registry, name);
-    ClusterConfig cluster = client.getCluster();
     return new Credentials(
         name,
         token,
@@ -250,8 +252,15 @@ public final class FirmManager {
         firm.gatewayIds(),
         firm.gatewayIds().isEmpty()
             ? List.of()
-            : cluster.getIngressEndpoints(firm.gatewayIds().getFirst()),
-        firm.hasFeedRole() ? cluster.getRelayEndpoints(firm.id()) : List.of());
+            : selectServers(NodeRole.INGRESS).getIngressEndpoints(firm.gatewayIds().getFirst()),
+        firm.hasFeedRole()
+            ? selectServers(NodeRole.RELAY).getRelayEndpoints(firm.id())
+            : List.of());
+  }
+
+  /** Uses the view of the leader that has confirmed the change. */
+  private ClusterConfig selectServers(NodeRole role) {
+    return LiveTopology.selectServers(client.getMembers().toTopology(), role, client.getFile());
   }
 
   private String generateToken() {

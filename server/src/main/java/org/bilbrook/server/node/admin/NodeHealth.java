@@ -1,7 +1,10 @@
 package org.bilbrook.server.node.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Map;
+import org.bilbrook.server.node.topology.LiveTopology;
 
 /**
  * The part of a node's status that is cheap enough to poll.
@@ -23,6 +26,18 @@ public record NodeHealth(
 
   /** The admin command that returns each status section, with this record as {@code health}. */
   public static final String STATUS_COMMAND = "node.status";
+
+  /** With this argument, the reply to {@link #COMMAND} has the node's view under the same key. */
+  static final String MEMBERS_KEY = "members";
+
+  /** Returns the reply to {@link #COMMAND} with {@code arguments}. */
+  public JsonNode createReply(Map<String, String> arguments, LiveTopology topology) {
+    ObjectNode reply = AdminJson.MAPPER.valueToTree(this);
+    if (arguments.containsKey(MEMBERS_KEY)) {
+      reply.set(MEMBERS_KEY, AdminJson.MAPPER.valueToTree(topology.createView()));
+    }
+    return reply;
+  }
 
   public static NodeHealth createUnreachable(String reason) {
     return new NodeHealth(false, false, -1, 0, List.of("node is reachable (" + reason + ")"));

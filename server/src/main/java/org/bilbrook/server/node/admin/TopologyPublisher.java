@@ -17,6 +17,7 @@ import org.bilbrook.protocol.sbe.admin.IdentityProbeEncoder;
 import org.bilbrook.protocol.sbe.admin.NodeAnnouncementDecoder;
 import org.bilbrook.protocol.sbe.admin.RemovalNoticeEncoder;
 import org.bilbrook.protocol.sbe.admin.TopologyUpdateEncoder;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.Announcement;
 import org.bilbrook.server.node.topology.IdentityTable;
 import org.bilbrook.server.node.topology.IdentityTable.Conflict;
@@ -24,6 +25,8 @@ import org.bilbrook.server.node.topology.IdentityTable.Verdict;
 import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.topology.Location;
 import org.bilbrook.server.node.topology.MemberConnections;
+import org.bilbrook.server.node.topology.PeerAddresses;
+import org.bilbrook.server.node.topology.PeerAddresses.Address;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.node.topology.TopologyCodec;
 import org.bilbrook.server.node.topology.TopologyReconciler;
@@ -52,6 +55,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     int unansweredProbeCount;
     LiveTopology.@Nullable State sentState;
     boolean isRefusalLogged;
+    long historyId;
   }
 
   private final LiveTopology topology;
@@ -68,6 +72,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
   private @Nullable Configuration reconciledConfiguration;
   private boolean isReconciliationDue;
   private long probeTimeNs;
+  private String replicaAddresses = "";
   private volatile List<Conflict> conflicts = List.of();
   private volatile Map<String, FormatLevels> formatLevels = Map.of();
 
@@ -83,6 +88,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     this.ownName = ownName;
     this.ownAnnouncement = ownAnnouncement;
     probeTimeNs = clock.nanoTime();
+    publishAddresses();
     publishFormatLevels();
   }
 
@@ -113,6 +119,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     boolean isProbeDue = nowNs - probeTimeNs >= PROBE_INTERVAL_NS;
     if (isProbeDue) {
       probeTimeNs = nowNs;
+      publishAddresses();
       List.copyOf(subscribers.keySet()).forEach(this::runProbeTimer);
       conflicts = identities.listConflicts(nowNs);
     }
@@ -141,6 +148,10 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     isReconciliationDue |= isNew;
     Subscriber subscriber = subscribers.computeIfAbsent(connection, _ -> new Subscriber());
     subscriber.unansweredProbeCount = 0;
+    subscriber.historyId =
+        codec.hasField(NodeAnnouncementDecoder.historyIdEncodingOffset())
+            ? message.historyId()
+            : AddressReport.NO_HISTORY;
     identities
         .recordAnnouncement(
             connection,
@@ -150,6 +161,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
             message.probeNumber())
         .forEach(this::sendProbe);
     if (isNew) {
+      publishAddresses();
       publishFormatLevels();
     }
   }
@@ -159,6 +171,7 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     subscribers.remove(connection);
     identities.removeConnection(connection).forEach(this::sendProbe);
     isReconciliationDue = true;
+    publishAddresses();
     publishFormatLevels();
   }
 
@@ -173,6 +186,27 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     return announcements;
   }
 
+  /** Replicas must find each other before one of them can lead and log their addresses. */
+  private void publishAddresses() {
+    long ownHistoryId = AddressReport.getHistoryId(topology.getLogEpoch());
+    Map<String, Announcement> announcements = identities.copyAnnouncements();
+    Map<String, Address> addresses = new HashMap<>();
+    addresses.put(ownName, Address.fromLocation(ownAnnouncement.location()));
+    subscribers.forEach(
+        (connection, subscriber) -> {
+          String name = String.valueOf(connection.getPeerName());
+          Announcement announcement = announcements.get(name);
+          if (announcement != null
+              && identities.getVerdict(connection) == Verdict.ADMITTED
+              && topology.get().hasMember(name, NodeRole.REPLICA)
+              && AddressReport.isSameHistory(ownHistoryId, subscriber.historyId)) {
+            addresses.putIfAbsent(name, Address.fromLocation(announcement.location()));
+          }
+        });
+    topology.getAddresses().setAnnouncements(PeerAddresses.OWN_SOURCE, addresses);
+    replicaAddresses = AddressReport.formatAddresses(addresses);
+  }
+
   private void publishFormatLevels() {
     Map<String, FormatLevels> levelsByName = new HashMap<>();
     collectAnnouncements().forEach((name, it) -> levelsByName.put(name, it.formatLevels()));
@@ -181,7 +215,8 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
 
   private void reconcileTopology() {
     Map<String, Announcement> announcements = collectAnnouncements();
-    Topology current = topology.get();
+    LiveTopology.State state = topology.getState();
+    Topology current = state.topology();
     Configuration configuration = topology.getConfiguration();
     reconciledConfiguration = configuration;
     UnaryOperator<Topology> update =
@@ -193,6 +228,11 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
                 topology.getFile(),
                 announcements);
     try {
+      if (configuration != null
+          && current.equals(
+              TopologyReconciler.reconcileReplicas(current, topology.getFile(), configuration))) {
+        topology.markReconciled(state.epoch(), current);
+      }
       if (current.version() == 0 || !update.apply(current).equals(current)) {
         reconciliation = topology.submitChange(update);
       }
@@ -231,6 +271,8 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
       }
     }
     sendTopology(connection, subscriber);
+    boolean isReconciled =
+        store.isLeader() && subscriber.sentState != null && subscriber.sentState.isReconciled();
     codec.sendMessage(
         connection,
         codec
@@ -238,7 +280,10 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
             .probeNumber(identities.takeProbeNumber())
             .verdict((short) Verdict.BY_CODE.indexOf(verdict))
             .isLeader((short) (store.isLeader() ? 1 : 0))
-            .holderAddress(holderAddress));
+            .isReconciled((short) (isReconciled ? 1 : 0))
+            .historyId(AddressReport.getHistoryId(topology.getLogEpoch()))
+            .holderAddress(holderAddress)
+            .replicaAddresses(replicaAddresses));
   }
 
   private void sendTopology(Connection connection, Subscriber subscriber) {

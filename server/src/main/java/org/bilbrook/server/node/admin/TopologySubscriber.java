@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.admin;
 
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -20,7 +21,6 @@ import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.ReconnectingLink;
-import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
 
 /**
@@ -59,11 +59,12 @@ public final class TopologySubscriber implements Agent {
     this.announcement = announcement;
     this.registry = registry;
     this.refusalHandler = refusalHandler;
-    TlsMaterial ungatedMaterial = material.withLocator(topology::locatePeer);
+    TlsMaterial ungatedMaterial = material.withLocator(topology.getAddresses());
     replicas =
         new ReplicaLinks<>(
             topology,
             ownName,
+            true,
             it -> new Replica(network, it, ungatedMaterial),
             it -> it.link.close());
   }
@@ -124,6 +125,10 @@ public final class TopologySubscriber implements Agent {
     }
   }
 
+  private long getHistoryId() {
+    return AddressReport.getHistoryId(topology.getLogEpoch());
+  }
+
   private void reportRemoval() {
     refusalHandler.accept(ownName + " has been removed from the cluster");
   }
@@ -135,6 +140,7 @@ public final class TopologySubscriber implements Agent {
   }
 
   private final class Replica implements ConnectionHandler {
+    final String name;
     final ReconnectingLink link;
     Verdict verdict = Verdict.PENDING;
     String holderAddress = "";
@@ -147,11 +153,12 @@ public final class TopologySubscriber implements Agent {
     private Topology offeredTopology = Topology.EMPTY;
 
     Replica(Network network, NodeConfig replica, TlsMaterial material) {
+      name = replica.name();
       link =
           new ReconnectingLink(
               network,
               replica.getAddress(replica.ports().getAdminPort()),
-              Security.forClient(material, replica.name()),
+              replica.createPeerSecurity(material),
               this);
       link.setIdleTimeoutNs(IDLE_TIMEOUT_NS);
     }
@@ -193,6 +200,9 @@ public final class TopologySubscriber implements Agent {
       verdict = Verdict.BY_CODE.get(probe.verdict());
       isLeader = probe.isLeader() != 0;
       holderAddress = AdminCodec.readText(probe::wrapHolderAddress);
+      if (codec.hasField(IdentityProbeDecoder.historyIdEncodingOffset())) {
+        readReplicas(probe);
+      }
       sendAnnouncement(connection, probe.probeNumber());
       countVerdicts();
     }
@@ -202,6 +212,21 @@ public final class TopologySubscriber implements Agent {
       verdict = Verdict.PENDING;
       hasFailed = true;
       offeredTopology = Topology.EMPTY;
+      topology.getAddresses().setAnnouncements(name, Map.of());
+    }
+
+    private void readReplicas(IdentityProbeDecoder probe) {
+      String addresses = AdminCodec.readText(probe::wrapReplicaAddresses);
+      boolean isSameHistory =
+          registry.get().permitsEpoch(epoch)
+              && AddressReport.isSameHistory(getHistoryId(), probe.historyId());
+      topology
+          .getAddresses()
+          .setAnnouncements(
+              name, isSameHistory ? AddressReport.parseAddresses(addresses) : Map.of());
+      if (probe.isReconciled() != 0) {
+        topology.markReconciled(epoch, offeredTopology);
+      }
     }
 
     void offerTopology() {
@@ -225,6 +250,7 @@ public final class TopologySubscriber implements Agent {
               .threadCount(announcement.location().threadCount())
               .oldestFormatLevel(announcement.formatLevels().oldest())
               .newestFormatLevel(announcement.formatLevels().newest())
+              .historyId(getHistoryId())
               .host(announcement.location().host())
               .zone(announcement.location().zone())
               .publicHost(announcement.location().publicHost())

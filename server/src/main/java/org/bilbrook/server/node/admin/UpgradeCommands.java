@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.bilbrook.protocol.FormatLevels;
 import org.bilbrook.server.node.topology.LiveTopology;
-import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.Topology;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +29,13 @@ public final class UpgradeCommands {
   /**
    * The progress of an upgrade.
    *
-   * @param nodes the members, without those that have never started
+   * @param nodes all members, since one that has never started may have the earlier release
    */
   public record Status(int formatLevel, List<Node> nodes) {
     static Status create(Topology topology, Map<String, FormatLevels> levelsByName) {
       return new Status(
           topology.formatLevel(),
           topology.members().stream()
-              .filter(
-                  it -> it.state() != Member.State.JOINING || levelsByName.containsKey(it.name()))
               .map(it -> new Node(it.name(), levelsByName.get(it.name())))
               .toList());
     }

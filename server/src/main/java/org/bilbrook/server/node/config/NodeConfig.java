@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.bilbrook.transport.HostResolver;
+import org.bilbrook.transport.Security;
+import org.bilbrook.transport.TlsMaterial;
 
 /**
  * One {@code [[nodes]]} entry of the cluster file.
@@ -114,6 +116,11 @@ public record NodeConfig(
   /** Returns the address to which others connect for {@code port}, without a name lookup. */
   public InetSocketAddress getAddress(int port) {
     return HostResolver.createAddress(host, port);
+  }
+
+  /** Returns the security of a link to this node, which follows it to another address. */
+  public Security createPeerSecurity(TlsMaterial material) {
+    return Security.forPeer(material, name, ports.basePort());
   }
 
   /** Returns the address on which this node listens for {@code port}, one of {@link #ports}. */

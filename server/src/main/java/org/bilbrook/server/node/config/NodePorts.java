@@ -16,6 +16,9 @@ public record NodePorts(int basePort) {
   /** A forwarding edge relay uses a port of its second worker. */
   public static final int MIN_FORWARDING_WORKER_COUNT = 2;
 
+  /** Distance of a replica's log port from its base port. */
+  public static final int LOG_PORT_OFFSET = 3;
+
   private static final int FIRST_WORKER_OFFSET = 3;
 
   /** Returns the number of consecutive ports that a node uses, starting at its base port. */
@@ -42,7 +45,7 @@ public record NodePorts(int basePort) {
 
   /** Log replication between replicas. */
   public int getLogPort() {
-    return basePort + 3;
+    return basePort + LOG_PORT_OFFSET;
   }
 
   /** Backfill and repair of log segments between replicas. */

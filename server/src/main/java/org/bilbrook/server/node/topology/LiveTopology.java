@@ -3,20 +3,17 @@ package org.bilbrook.server.node.topology;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.log.Configuration;
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.server.node.config.ClusterConfig;
-import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.transport.HostResolver;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,27 +29,31 @@ public final class LiveTopology implements Supplier<Topology> {
    *
    * @param cluster the cluster file with its members
    * @param coreNames see {@link Topology#listCoreNames}
+   * @param isReconciled whether a leader of {@code epoch} has found its replicas to be the log's
    */
   public record State(
-      long epoch, Topology topology, ClusterConfig cluster, List<String> coreNames) {}
+      long epoch,
+      Topology topology,
+      ClusterConfig cluster,
+      List<String> coreNames,
+      boolean isReconciled) {}
 
   private static final int MAX_ENDPOINT_COUNT = 16;
 
   private final ClusterConfig file;
   private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
-
-  /** Each entry that a node has had, because a link keeps the address that it was created with. */
-  private final Set<NodeConfig> knownNodes = new CopyOnWriteArraySet<>();
+  private final PeerAddresses addresses;
 
   private volatile State state;
   private volatile boolean isIdentityUnchecked;
   private volatile Supplier<@Nullable Configuration> configurationSource = () -> null;
+  private volatile Supplier<Epoch> logEpochSource = () -> Epoch.NONE;
 
   public LiveTopology(ClusterConfig file) {
     this.file = file;
-    knownNodes.addAll(file.getNodes());
+    addresses = new PeerAddresses(file);
     Topology initial = Topology.fromCluster(file);
-    state = new State(0, initial, file, initial.listCoreNames());
+    state = new State(0, initial, file, initial.listCoreNames(), false);
   }
 
   @Override
@@ -67,12 +68,13 @@ public final class LiveTopology implements Supplier<Topology> {
 
   /** Returns the text of an {@code Endpoints} message for the gateway {@code gatewayId}. */
   public String formatIngressEndpoints(int gatewayId) {
-    return formatEndpoints(selectServers(NodeRole.INGRESS).getIngressEndpoints(gatewayId));
+    return formatEndpoints(
+        selectServers(get(), NodeRole.INGRESS, file).getIngressEndpoints(gatewayId));
   }
 
   /** Returns the text of an {@code Endpoints} message for a participant of {@code firmId}. */
   public String formatRelayEndpoints(int firmId) {
-    return formatEndpoints(selectServers(NodeRole.RELAY).getRelayEndpoints(firmId));
+    return formatEndpoints(selectServers(get(), NodeRole.RELAY, file).getRelayEndpoints(firmId));
   }
 
   public State getState() {
@@ -106,11 +108,44 @@ public final class LiveTopology implements Supplier<Topology> {
   public synchronized void adoptTopology(long epoch, Topology topology) {
     if (topology.version() > 0
         && (epoch != state.epoch || topology.version() > state.topology.version())) {
-      Topology effective = selectReplicas(topology);
-      ClusterConfig cluster = effective.applyTo(file);
-      knownNodes.addAll(cluster.getNodes());
-      state = new State(epoch, topology, cluster, effective.listCoreNames());
+      addresses.setTopology(topology, epoch != state.epoch && state.epoch != 0);
+      setState(epoch, topology, state.isReconciled && epoch == state.epoch);
     }
+  }
+
+  /**
+   * Records that the replicas of {@code topology} are those of the leader's log. The cluster file
+   * then has no say in {@code epoch}.
+   */
+  public synchronized void markReconciled(long epoch, Topology topology) {
+    if (!state.isReconciled
+        && epoch == state.epoch
+        && topology.version() > 0
+        && topology.version() <= state.topology.version()) {
+      setState(epoch, state.topology, true);
+    }
+  }
+
+  public PeerAddresses getAddresses() {
+    return addresses;
+  }
+
+  /** Returns the members that this node follows, each at its preferred address. */
+  public MemberView createView() {
+    State current = state;
+    return MemberView.fromTopology(
+        current.epoch,
+        selectReplicas(current.topology, current.isReconciled).updateMembers(this::locateMember));
+  }
+
+  /** Sets the source of {@link #getLogEpoch}. */
+  public void setLogEpochSource(Supplier<Epoch> source) {
+    logEpochSource = source;
+  }
+
+  /** Returns the epoch of this replica's log, or {@link Epoch#NONE} on another node. */
+  public Epoch getLogEpoch() {
+    return logEpochSource.get();
   }
 
   /** Sets the source of {@link #getConfiguration}. */
@@ -123,49 +158,47 @@ public final class LiveTopology implements Supplier<Topology> {
     return configurationSource.get();
   }
 
-  /** While {@code isUnchecked} is true, {@link #locateForService} returns null. */
+  /** While {@code isUnchecked} is true, {@link #locateForService} gives no address. */
   public void setIdentityUnchecked(boolean isUnchecked) {
     isIdentityUnchecked = isUnchecked;
   }
 
-  /** Like {@link #locatePeer}, but returns null while this process may be a duplicate. */
-  public @Nullable InetSocketAddress locateForService(
-      String peerName, InetSocketAddress address, int failureCount) {
-    return isIdentityUnchecked ? null : locatePeer(peerName, address, failureCount);
+  /** Like {@link PeerAddresses#locatePort}, but postpones while this process may be a duplicate. */
+  public Supplier<List<InetSocketAddress>> locateForService(
+      String peerName, InetSocketAddress address, int portOffset) {
+    Supplier<List<InetSocketAddress>> source = addresses.locatePort(peerName, address, portOffset);
+    return () -> isIdentityUnchecked ? List.of() : source.get();
+  }
+
+  private void setState(long epoch, Topology topology, boolean isReconciled) {
+    Topology effective = selectReplicas(topology, isReconciled);
+    state =
+        new State(
+            epoch, topology, effective.applyTo(file), effective.listCoreNames(), isReconciled);
+  }
+
+  private Member locateMember(Member member) {
+    List<PeerAddresses.Address> candidates = addresses.listCandidates(member.name());
+    if (member.role() != NodeRole.REPLICA || candidates.isEmpty()) {
+      return member;
+    }
+    PeerAddresses.Address address = candidates.getFirst();
+    return member.withLocation(
+        new Location(address.host(), address.basePort(), member.location().zone(), 1));
   }
 
   /**
-   * Returns the current address of the port that the peer once had at {@code address}. Every second
-   * attempt uses {@code address}, as the cluster file is right after the whole cluster has moved.
+   * A cluster file with a replica that {@code topology} lacks may be the newer of the two, as after
+   * a restore on other replicas, so its replicas apply. Only a leader can show that it is the older
+   * one, whose replica a restore has dropped.
    */
-  public InetSocketAddress locatePeer(
-      String peerName, InetSocketAddress address, int failureCount) {
-    Member member = get().findMember(peerName);
-    if (member == null || failureCount % 2 == 1) {
-      return address;
-    }
-    for (NodeConfig known : knownNodes) {
-      int portOffset = address.getPort() - known.ports().basePort();
-      if (known.name().equals(peerName)
-          && portOffset >= 0
-          && portOffset < known.getPortCount()
-          && address.equals(known.getAddress(address.getPort()))) {
-        Location location = member.location();
-        return HostResolver.createAddress(location.host(), location.basePort() + portOffset);
-      }
-    }
-    return address;
-  }
-
-  /**
-   * A cluster file with a replica that {@code topology} has never had is the newer of the two, as
-   * after a restore on other replicas. Its replicas then apply.
-   */
-  private Topology selectReplicas(Topology topology) {
+  private Topology selectReplicas(Topology topology, boolean isReconciled) {
     List<Member> listed = Topology.fromCluster(file).getMembers(NodeRole.REPLICA);
-    if (listed.stream()
-        .map(Member::name)
-        .allMatch(it -> topology.findMember(it) != null || topology.removedNames().contains(it))) {
+    if (isReconciled
+        || listed.stream()
+            .map(Member::name)
+            .allMatch(
+                it -> topology.findMember(it) != null || topology.removedNames().contains(it))) {
       return topology;
     }
     return topology.withMembers(
@@ -176,8 +209,8 @@ public final class LiveTopology implements Supplier<Topology> {
   }
 
   /** Returns a view with the active servers of {@code role}, or with all if none is active. */
-  private ClusterConfig selectServers(NodeRole role) {
-    List<Member> servers = get().listServers(role);
+  public static ClusterConfig selectServers(Topology topology, NodeRole role, ClusterConfig file) {
+    List<Member> servers = topology.listServers(role);
     boolean isAnyActive = servers.stream().anyMatch(Member::isActive);
     return file.withNodes(
         servers.stream()

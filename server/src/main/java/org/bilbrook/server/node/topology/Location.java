@@ -12,7 +12,7 @@ import org.bilbrook.server.node.config.NodePorts;
  * @param publicHost the address that firms are given
  */
 public record Location(String host, int basePort, String zone, int threadCount, String publicHost) {
-  private static final int MAX_PORT = 65535;
+  public static final int MAX_PORT = 65535;
 
   /** No resolver answers for a name in this domain (RFC 6761). */
   private static final String UNKNOWN_HOST = "unknown.invalid";

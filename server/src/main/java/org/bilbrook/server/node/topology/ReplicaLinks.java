@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.topology;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.bilbrook.server.node.config.NodeRole;
 public final class ReplicaLinks<T> {
   private final LiveTopology topology;
   private final String ownName;
+  private final boolean includesLogged;
   private final Function<NodeConfig, T> factory;
   private final Consumer<T> closer;
   private final Map<String, T> linksByName = new LinkedHashMap<>();
@@ -21,6 +23,20 @@ public final class ReplicaLinks<T> {
   /** Creates the links to the replicas other than {@code ownName}. */
   public ReplicaLinks(
       LiveTopology topology, String ownName, Function<NodeConfig, T> factory, Consumer<T> closer) {
+    this(topology, ownName, false, factory, closer);
+  }
+
+  /**
+   * With {@code includesLogged}, it also links to the logged replicas while those of the cluster
+   * file apply, because one of them may lead.
+   */
+  public ReplicaLinks(
+      LiveTopology topology,
+      String ownName,
+      boolean includesLogged,
+      Function<NodeConfig, T> factory,
+      Consumer<T> closer) {
+    this.includesLogged = includesLogged;
     this.topology = topology;
     this.ownName = ownName;
     this.factory = factory;
@@ -46,8 +62,12 @@ public final class ReplicaLinks<T> {
   private void followState() {
     Map<String, T> previous = new LinkedHashMap<>(linksByName);
     linksByName.clear();
-    for (NodeConfig replica : state.cluster().getNodes(NodeRole.REPLICA)) {
-      if (!replica.name().equals(ownName)) {
+    List<NodeConfig> replicas = new ArrayList<>(state.cluster().getNodes(NodeRole.REPLICA));
+    if (includesLogged) {
+      replicas.addAll(state.topology().applyTo(topology.getFile()).getNodes(NodeRole.REPLICA));
+    }
+    for (NodeConfig replica : replicas) {
+      if (!replica.name().equals(ownName) && !linksByName.containsKey(replica.name())) {
         T link = previous.remove(replica.name());
         linksByName.put(replica.name(), link == null ? factory.apply(replica) : link);
       }

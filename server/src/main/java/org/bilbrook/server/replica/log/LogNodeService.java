@@ -23,6 +23,7 @@ import org.bilbrook.server.node.NodeContext;
 import org.bilbrook.server.node.admin.RegistrySubscriber;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.TlsMaterial;
@@ -85,6 +86,7 @@ public final class LogNodeService {
         "the last change of the voters is committed and fenced",
         () -> log.describePendingChange().isEmpty());
     context.getTopology().setConfigurationSource(log::getConfiguration);
+    context.getTopology().setLogEpochSource(log::getEpochState);
     addMetrics(context, log);
     context
         .getMetrics()
@@ -163,7 +165,9 @@ public final class LogNodeService {
         createMember(cluster.getNode(localName), true),
         cluster.getNodes(NodeRole.REPLICA).stream().map(node -> createMember(node, false)).toList(),
         Security.forMutualServer(material),
-        peerName -> Security.forClient(material, peerName));
+        peer ->
+            Security.forPeer(
+                material, peer.name(), peer.logAddress().getPort() - NodePorts.LOG_PORT_OFFSET));
   }
 
   static LogMembership.Member createMember(NodeConfig node, boolean isLocal) {
@@ -201,16 +205,17 @@ public final class LogNodeService {
             "log_elections",
             "Elections in which the replica has stood",
             () -> log.getStatus().electionCount());
-    for (NodeConfig replica : context.getCluster().getNodes(NodeRole.REPLICA)) {
-      context
-          .getMetrics()
-          .addGauge(
-              "log_follower_lag_bytes",
-              "Committed bytes that a follower does not hold; 0 unless this replica leads",
-              () -> getLagBytes(log.getStatus(), replica.name()),
-              "follower",
-              replica.name());
-    }
+    context
+        .getMetrics()
+        .addLabeledGauge(
+            "log_follower_lag_bytes",
+            "Committed bytes that a follower does not hold; 0 unless this replica leads",
+            "follower",
+            () ->
+                context.getTopology().getCluster().getNodes(NodeRole.REPLICA).stream()
+                    .map(NodeConfig::name)
+                    .toList(),
+            name -> getLagBytes(log.getStatus(), name));
   }
 
   private static long getLagBytes(LogStatus status, String followerName) {

@@ -18,6 +18,7 @@ import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.Topology;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's procedures on running replicas. A refusal is an {@link IOException}. */
@@ -29,23 +30,31 @@ public final class LogOperations {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
   private final AdminClient client;
-  private final List<NodeConfig> replicas;
 
   /** The replica whose log {@link #describeRecovery} has announced, and its status. */
   private Map.@Nullable Entry<String, LogStatus> keptLog;
+
+  /** The replicas that {@link #describeRecovery} has asked. */
+  private List<NodeConfig> recoveringReplicas = List.of();
 
   /** The replicas that answered {@link #describeRecovery}. */
   private Set<String> runningNames = Set.of();
 
   public LogOperations(AdminClient client) {
     this.client = client;
-    replicas = client.getCluster().getNodes(NodeRole.REPLICA);
   }
 
   /** Returns the status of each replica that answers, by name. */
   public Map<String, LogStatus> collectStatus() throws IOException {
+    return collectStatus(resolveReplicas());
+  }
+
+  private Map<String, LogStatus> collectStatus(List<NodeConfig> replicas) throws IOException {
     var statusByName = new LinkedHashMap<String, LogStatus>();
-    for (var reply : callReplicas(LogNodeService.STATUS_COMMAND).entrySet()) {
+    for (var reply :
+        client
+            .callNodes(replicas, LogNodeService.STATUS_COMMAND, Map.of(), CALL_TIMEOUT)
+            .entrySet()) {
       JsonNode result = reply.getValue().result();
       if (result != null) {
         statusByName.put(reply.getKey().name(), parseStatus(result));
@@ -119,7 +128,9 @@ public final class LogOperations {
    */
   public void prepareReplacement(String name) throws IOException {
     checkReplicaName(name);
-    Map<String, LogStatus> statusByName = collectStatus();
+    // A learner's disk does not count towards a majority.
+    List<NodeConfig> replicas = listCoreReplicas();
+    Map<String, LogStatus> statusByName = collectStatus(replicas);
     long deadlineNs = System.nanoTime() + CALL_TIMEOUT.toNanos();
     while (true) {
       List<String> leaderlessNames = checkRemainingReplicas(name, statusByName, replicas.size());
@@ -131,7 +142,7 @@ public final class LogOperations {
             leaderlessNames + " hear no leader, so they may lack commits that " + name + " holds");
       }
       AdminClient.awaitRetry();
-      statusByName = collectStatus();
+      statusByName = collectStatus(replicas);
     }
     LogStatus replaced = statusByName.get(name);
     if (replaced != null && replaced.role() == LogStatus.Role.LEADER) {
@@ -166,7 +177,9 @@ public final class LogOperations {
 
   /** Returns what {@link #forceRecovery} would keep and what it may lose. */
   public String describeRecovery() throws IOException {
-    Map<String, LogStatus> statusByName = collectStatus();
+    List<NodeConfig> replicas =
+        client.resolveMembers(CALL_TIMEOUT).view().listReplicas(client.getFile());
+    Map<String, LogStatus> statusByName = collectStatus(replicas);
     var text = new StringBuilder();
     for (NodeConfig replica : replicas) {
       LogStatus status = statusByName.get(replica.name());
@@ -175,7 +188,10 @@ public final class LogOperations {
       }
       text.append(replica.name()).append(": ").append(describeLog(status)).append('\n');
     }
-    if (statusByName.size() <= replicas.size() / 2) {
+    // The replicas check the exact rule, since the new epoch has the voters of their cluster files.
+    int replicaCount =
+        Math.min(listCoreReplicas().size(), client.getFile().getNodes(NodeRole.REPLICA).size());
+    if (statusByName.size() <= replicaCount / 2) {
       throw new IOException(
           "only " + statusByName.keySet() + " answer; start a majority, on empty disks if need be");
     }
@@ -185,6 +201,7 @@ public final class LogOperations {
             .max(Comparator.comparing(entry -> getVersion(entry.getValue())))
             .orElseThrow();
     keptLog = best;
+    recoveringReplicas = replicas;
     runningNames = statusByName.keySet();
     long endPosition = best.getValue().lastIndex();
     long observedPosition =
@@ -214,7 +231,7 @@ public final class LogOperations {
             Long.toString(kept.getValue().lastTerm()),
             KEPT_POSITION_ARGUMENT,
             Long.toString(kept.getValue().lastIndex()));
-    NodeConfig holder = client.getCluster().getNode(kept.getKey());
+    NodeConfig holder = client.getFile().withNodes(recoveringReplicas).getNode(kept.getKey());
     startRecoveryOnHolder(holder, arguments);
     var replies = startRecoveryOnOthers(holder, arguments);
     try {
@@ -234,7 +251,10 @@ public final class LogOperations {
   public List<String> startScrub() throws IOException {
     var startedNames = new ArrayList<String>();
     var errors = new ArrayList<String>();
-    for (var reply : callReplicas(LogNodeService.SCRUB_COMMAND).entrySet()) {
+    for (var reply :
+        client
+            .callNodes(resolveReplicas(), LogNodeService.SCRUB_COMMAND, Map.of(), CALL_TIMEOUT)
+            .entrySet()) {
       if (reply.getValue().result() == null) {
         errors.add(reply.getKey().name() + ": " + reply.getValue().error());
       } else {
@@ -268,7 +288,8 @@ public final class LogOperations {
   private Map<NodeConfig, AdminClient.Reply> startRecoveryOnOthers(
       NodeConfig holder, Map<String, String> arguments) throws IOException {
     long deadlineNs = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
-    List<NodeConfig> pending = replicas.stream().filter(node -> !node.equals(holder)).toList();
+    List<NodeConfig> pending =
+        recoveringReplicas.stream().filter(node -> !node.equals(holder)).toList();
     while (true) {
       var replies =
           client.callNodes(pending, LogNodeService.RECOVER_COMMAND, arguments, CALL_TIMEOUT);
@@ -285,12 +306,20 @@ public final class LogOperations {
     }
   }
 
-  private Map<NodeConfig, AdminClient.Reply> callReplicas(String command) throws IOException {
-    return client.callNodes(replicas, command, Map.of(), CALL_TIMEOUT);
+  private List<NodeConfig> resolveReplicas() throws IOException {
+    return client.resolveCluster().getNodes(NodeRole.REPLICA);
+  }
+
+  /** Returns the core members that the client has last resolved. */
+  private List<NodeConfig> listCoreReplicas() {
+    Topology topology = client.getMembers().toTopology();
+    return topology.listCoreNames().stream()
+        .map(topology.applyTo(client.getFile())::getNode)
+        .toList();
   }
 
   private void checkReplicaName(String name) throws IOException {
-    if (replicas.stream().noneMatch(replica -> replica.name().equals(name))) {
+    if (resolveReplicas().stream().noneMatch(replica -> replica.name().equals(name))) {
       throw new IOException("'" + name + "' is not a replica");
     }
   }

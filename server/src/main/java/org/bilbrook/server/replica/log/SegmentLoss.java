@@ -74,7 +74,7 @@ public final class SegmentLoss {
 
   private Map<String, RetentionReport> collectReports() throws IOException {
     var reports = new LinkedHashMap<String, RetentionReport>();
-    for (NodeConfig replica : client.getCluster().getNodes(NodeRole.REPLICA)) {
+    for (NodeConfig replica : client.resolveCluster().getNodes(NodeRole.REPLICA)) {
       reports.put(
           replica.name(),
           AdminJson.MAPPER.treeToValue(

@@ -10,6 +10,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
+import org.bilbrook.transport.PeerLocator;
 import org.bilbrook.transport.TlsMaterial;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class CertificateReloaderTest {
 
   @Test
   void waitsUntilBothFilesAreCopied() throws IOException {
-    TlsMaterial derived = material.withLocator((_, address, _) -> address);
+    TlsMaterial derived = material.withLocator(PeerLocator.FIXED);
     String oldKey = Files.readString(store.getKeyFile(NAME));
     authority.issueCertificate(NAME, Duration.ofDays(5));
     String newKey = Files.readString(store.getKeyFile(NAME));

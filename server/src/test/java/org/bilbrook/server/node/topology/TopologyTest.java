@@ -121,7 +121,8 @@ class TopologyTest {
         9, extended.updateMember("c", it -> it.withLocation(NEW_LOCATION)).withVersion(2));
 
     assertEquals(
-        new InetSocketAddress("10.0.1.1", 8002), live.locatePeer("c", node.getAddress(7002), 0));
+        List.of(new InetSocketAddress("10.0.1.1", 8002)),
+        live.locateForService("c", node.getAddress(7002), 2).get());
   }
 
   @Test
@@ -186,10 +187,60 @@ class TopologyTest {
     InetSocketAddress listed = FILE.getNode("root").getAddress(7005);
     live.adoptTopology(9, TOPOLOGY.updateMember("root", it -> it.withLocation(NEW_LOCATION)));
 
-    assertEquals(new InetSocketAddress("10.0.1.1", 8005), live.locateForService("root", listed, 0));
-    assertEquals(listed, live.locateForService("root", listed, 1));
+    var source = live.locateForService("root", listed, 5);
+
+    assertEquals(List.of(new InetSocketAddress("10.0.1.1", 8005), listed), source.get());
     live.setIdentityUnchecked(true);
-    assertNull(live.locateForService("root", listed, 0));
+    assertEquals(List.of(), source.get());
+  }
+
+  @Test
+  void locatesPeerWhoseConfiguredAddressIsInNoTopology() {
+    var live = new LiveTopology(FILE);
+    Topology extended = CHANGES.addMember(TOPOLOGY, createFile("c").getNode("c"));
+    live.adoptTopology(9, extended.updateMember("c", it -> it.withLocation(NEW_LOCATION)));
+
+    assertEquals(
+        List.of(new InetSocketAddress("10.0.1.1", 8003)),
+        live.locateForService("c", new InetSocketAddress("10.0.9.9", 8001), 3).get());
+  }
+
+  @Test
+  void prefersAnnouncedAddressUntilItsSourceOrEpochEnds() {
+    var live = new LiveTopology(FILE);
+    live.adoptTopology(9, TOPOLOGY);
+    InetSocketAddress logged = FILE.getNode("r3").getAddress(7003);
+    var source = live.locateForService("r3", logged, 3);
+    var announced = Map.of("r3", PeerAddresses.Address.fromLocation(NEW_LOCATION));
+
+    live.getAddresses().setAnnouncements("r2", announced);
+    assertEquals(List.of(new InetSocketAddress("10.0.1.1", 8003), logged), source.get());
+    assertEquals("10.0.1.1", live.createView().toTopology().findMember("r3").location().host());
+    live.getAddresses().setAnnouncements("r2", Map.of());
+    assertEquals(List.of(logged), source.get());
+    live.getAddresses().setAnnouncements("r2", announced);
+    live.adoptTopology(3, TOPOLOGY);
+    assertEquals(List.of(logged), source.get());
+  }
+
+  @Test
+  void followsReplicasOfLeaderAlthoughRestoreHasErasedOneOfFile() {
+    var live = new LiveTopology(FILE);
+    Topology restored =
+        Topology.fromCluster(parseFile(formatFile("a").replace("r1", "r4"))).withVersion(2);
+    var links = new ReplicaLinks<>(live, "", true, NodeConfig::name, _ -> {});
+
+    live.adoptTopology(9, restored);
+    links.updateLinks();
+    assertEquals(List.of("r1", "r2", "r3"), live.getState().coreNames());
+    assertEquals(List.of("r1", "r2", "r3", "r4"), links.getLinks());
+
+    live.markReconciled(9, restored);
+    live.adoptTopology(9, restored.withVersion(3));
+    assertEquals(List.of("r2", "r3", "r4"), live.getState().coreNames());
+    live.adoptTopology(3, restored);
+    live.markReconciled(9, restored);
+    assertEquals(List.of("r1", "r2", "r3"), live.getState().coreNames());
   }
 
   @Test

@@ -1,0 +1,178 @@
+package org.bilbrook.server.node.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.bilbrook.server.node.TopologyService;
+import org.bilbrook.server.node.admin.AdminClient.Reply;
+import org.bilbrook.server.node.admin.AdminClient.Resolution;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.MemberView;
+import org.bilbrook.server.node.topology.Topology;
+
+/**
+ * Finds the members, their addresses and the leader for a command. The cluster file only leads to a
+ * first node. The leader's {@link MemberView} applies, and without one the latest that a node has.
+ */
+final class ClusterResolver {
+  private static final Map<String, String> ARGUMENTS = Map.of(NodeHealth.MEMBERS_KEY, "true");
+
+  private final AdminClient client;
+  private final ClusterConfig file;
+
+  /** The epochs that nodes have reported at the addresses of the file. */
+  private final Set<Long> listedEpochs = new HashSet<>();
+
+  private MemberView view;
+  private ClusterConfig cluster;
+
+  ClusterResolver(AdminClient client, ClusterConfig file) {
+    this.client = client;
+    this.file = file;
+    view = MemberView.fromTopology(0, Topology.fromCluster(file));
+    cluster = file;
+  }
+
+  /** Returns the cluster file with the nodes of the last search. */
+  ClusterConfig getCluster() {
+    return cluster;
+  }
+
+  MemberView getView() {
+    return view;
+  }
+
+  /** Follows the nodes' views until one is the leader's, or names no further replica address. */
+  Resolution resolveMembers(Duration replyTimeout) throws IOException {
+    Set<NodeConfig> askedReplicas = new HashSet<>();
+    Map<String, String> reasons = new LinkedHashMap<>();
+    List<MemberView> views = new ArrayList<>();
+    while (askedReplicas.addAll(view.listReplicas(file))) {
+      for (var entry :
+          callNodes(view.listReplicas(file), replyTimeout, this::isLeader).entrySet()) {
+        JsonNode health = entry.getValue().result();
+        if (health != null && isLeader(health)) {
+          adoptView(fetchLeaderView(entry.getKey(), health, replyTimeout));
+          return new Resolution(view, entry.getKey(), reasons);
+        }
+        reasons.put(entry.getKey().name(), describeReply(entry.getValue()));
+        addView(views, entry.getValue());
+      }
+      if (views.stream().allMatch(it -> it.version() == 0)) {
+        // Every replica of the file may have been replaced.
+        List<NodeConfig> others =
+            cluster.getNodes().stream().filter(it -> it.role() != NodeRole.REPLICA).toList();
+        callNodes(others, replyTimeout, ClusterResolver::hasTopology)
+            .values()
+            .forEach(reply -> addView(views, reply));
+      }
+      if (!views.isEmpty()) {
+        adoptView(selectView(views));
+      }
+    }
+    return new Resolution(view, null, reasons);
+  }
+
+  private Map<NodeConfig, Reply> callNodes(
+      List<NodeConfig> nodes, Duration timeout, Predicate<JsonNode> isSufficient)
+      throws IOException {
+    var replies = client.callUntil(nodes, NodeHealth.COMMAND, ARGUMENTS, timeout, isSufficient);
+    replies.forEach(
+        (node, reply) -> {
+          if (reply.result() != null && getEpoch(reply.result()) != 0 && isListed(node)) {
+            listedEpochs.add(getEpoch(reply.result()));
+          }
+        });
+    return replies;
+  }
+
+  private boolean isListed(NodeConfig node) {
+    NodeConfig listed = file.findNode(node.name());
+    return listed != null
+        && listed.host().equals(node.host())
+        && listed.ports().equals(node.ports());
+  }
+
+  /** A restored copy and its original have the same names and certificates. */
+  private boolean isSameHistory(JsonNode health) {
+    return getEpoch(health) == 0
+        || listedEpochs.isEmpty()
+        || listedEpochs.contains(getEpoch(health));
+  }
+
+  private String describeReply(Reply reply) {
+    if (reply.result() == null) {
+      return reply.error();
+    }
+    return isSameHistory(reply.result())
+        ? "not leader"
+        : "has epoch %d, but the nodes of the cluster file have %s"
+            .formatted(getEpoch(reply.result()), listedEpochs);
+  }
+
+  private void adoptView(MemberView newView) {
+    view = newView;
+    cluster = newView.applyTo(file);
+  }
+
+  /** A leader of 0.4.0 has its topology only in its status. */
+  private MemberView fetchLeaderView(NodeConfig leader, JsonNode health, Duration timeout)
+      throws IOException {
+    if (health.has(NodeHealth.MEMBERS_KEY)) {
+      return parseView(health.get(NodeHealth.MEMBERS_KEY));
+    }
+    Reply reply =
+        client.callNodes(List.of(leader), NodeHealth.STATUS_COMMAND, Map.of(), timeout).get(leader);
+    JsonNode status = Objects.requireNonNull(reply).result();
+    return status != null && status.has(TopologyService.STATUS_SECTION)
+        ? parseView(status.get(TopologyService.STATUS_SECTION))
+        : view;
+  }
+
+  /** Epochs have no order, but a new one needs a majority. */
+  private static MemberView selectView(List<MemberView> views) {
+    List<Long> epochs = views.stream().map(MemberView::epoch).toList();
+    // Among equal views the last one has the most recent addresses.
+    return Collections.max(
+        views.reversed(),
+        Comparator.comparing((MemberView it) -> it.version() > 0)
+            .thenComparingInt(it -> Collections.frequency(epochs, it.epoch()))
+            .thenComparingLong(MemberView::version));
+  }
+
+  private void addView(List<MemberView> views, Reply reply) {
+    if (reply.result() != null
+        && reply.result().has(NodeHealth.MEMBERS_KEY)
+        && isSameHistory(reply.result())) {
+      views.add(parseView(reply.result().get(NodeHealth.MEMBERS_KEY)));
+    }
+  }
+
+  private static MemberView parseView(JsonNode json) {
+    return AdminJson.MAPPER.convertValue(json, MemberView.class);
+  }
+
+  private static boolean hasTopology(JsonNode health) {
+    return health.path(NodeHealth.MEMBERS_KEY).path("version").asLong() > 0;
+  }
+
+  private static long getEpoch(JsonNode health) {
+    return health.path(NodeHealth.MEMBERS_KEY).path("epoch").asLong();
+  }
+
+  private boolean isLeader(JsonNode health) {
+    return NodeHealth.fromJson(health).isLeader() && isSameHistory(health);
+  }
+}
