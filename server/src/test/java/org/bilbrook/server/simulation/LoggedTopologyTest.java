@@ -25,6 +25,8 @@ import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoggedTopologyTest {
   private ScriptedRun run;
@@ -145,6 +147,24 @@ class LoggedTopologyTest {
     run.findLeader().crash();
     assertTrue(run.awaitTrading(5000));
     assertEquals(expected.members(), getTopology(run.findLeader()).members());
+    run.assertPromisesKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"relay", "ingress"})
+  void drainsLeavingNodeAgainOnceItsOnlyPeerReturns(String role) {
+    String name = role + "-1";
+    findService(role + "-2").setPaused(true);
+    CompletableFuture<Boolean> result = submitChange(it -> changes.drainMember(it, name));
+    run.runForMs(3000);
+    assertTrue(result.getNow(false));
+    run.assertTrading();
+
+    findService(role + "-2").setPaused(false);
+    run.runForMs(5000);
+
+    assertEquals(Set.of(name), getTopology(run.findLeader()).findDrainedNames());
+    run.assertTrading();
     run.assertPromisesKept();
   }
 

@@ -13,6 +13,7 @@ import org.bilbrook.core.health.Placement.Decision;
 import org.bilbrook.core.health.PlacementAction;
 import org.bilbrook.core.health.PlacementAction.Kind;
 import org.bilbrook.server.node.topology.LiveTopology;
+import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.Topology;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +48,12 @@ public final class PlacementExecutor {
 
   /** Drains or readmits at most one node. Returns a transfer for the caller to make, or null. */
   public @Nullable Decision placeWork(List<NodeReport> reports, long marketTimeNs) {
-    Decision decision = createPlacement(reports, marketTimeNs).selectAction();
+    reports.stream().filter(this::isLeaving).forEach(it -> reviewLeavingNode(it, reports));
+    List<NodeReport> placedReports =
+        reports.stream()
+            .filter(it -> !isLeaving(it) || !topology.get().isDrained(it.name()))
+            .toList();
+    Decision decision = createPlacement(placedReports, marketTimeNs).selectAction();
     PlacementAction action = decision == null ? null : decision.action();
     if (decision == null || action == null) {
       recordObjection(decision, reports, marketTimeNs);
@@ -88,6 +94,38 @@ public final class PlacementExecutor {
 
   void countAction(NodeGroup group, Kind kind) {
     actionCounts.merge(Map.entry(group, kind), 1L, Long::sum);
+  }
+
+  private boolean isLeaving(NodeReport node) {
+    Member member = topology.get().findMember(node.name());
+    return member != null && member.state() == Member.State.LEAVING;
+  }
+
+  /** A node that an operator is removing keeps its clients only while no other node can serve. */
+  private void reviewLeavingNode(NodeReport node, List<NodeReport> reports) {
+    boolean isDrained =
+        !canServe(node)
+            || reports.stream()
+                .anyMatch(it -> it.group() == node.group() && canServe(it) && !isLeaving(it));
+    if (isDrained != topology.get().isDrained(node.name()) && pendingChange.isDone()) {
+      LOG.warn(
+          isDrained
+              ? "Draining the leaving node {} again"
+              : "The leaving node {} keeps its clients until another node can take its work",
+          node.name());
+      pendingAction = null;
+      pendingChange =
+          topology.submitChange(
+              current ->
+                  current.updateMember(
+                      node.name(),
+                      it -> it.state() == Member.State.LEAVING ? it.withDrained(isDrained) : it));
+    }
+  }
+
+  private static boolean canServe(NodeReport node) {
+    return node.condition() != NodeReport.Condition.UNAVAILABLE
+        && node.condition() != NodeReport.Condition.FAULTY;
   }
 
   private void recordObjection(
