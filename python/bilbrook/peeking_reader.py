@@ -1,7 +1,6 @@
 """Reads a gateway's socket while the event loop is blocked."""
 
 import asyncio
-import contextlib
 import socket
 from collections.abc import Iterable
 from typing import SupportsIndex
@@ -21,6 +20,7 @@ class PeekingReader(asyncio.StreamReader):
         self._socket = connected
         self._incomplete_message = bytearray()
         self._peeked_messages: list[bytes] | None = None
+        self._socket_error: OSError | None = None
 
     async def open_writer(self) -> asyncio.StreamWriter:
         """Hands the socket to the event loop."""
@@ -41,6 +41,11 @@ class PeekingReader(asyncio.StreamReader):
                 self._peeked_messages.append(bytes(pending[_PREFIX_LENGTH:end]))
             del pending[:end]
 
+    def feed_eof(self) -> None:
+        if self._socket_error is not None:
+            self.set_exception(self._socket_error)
+        super().feed_eof()
+
     def peek_messages(self) -> list[bytes]:
         """Moves the socket's data into the stream, and returns the messages that it completes.
 
@@ -49,12 +54,17 @@ class PeekingReader(asyncio.StreamReader):
         messages = self._peeked_messages = []
         tls_protocol = self._tcp_transport.get_protocol()
         if isinstance(tls_protocol, asyncio.BufferedProtocol):
-            with contextlib.suppress(OSError):
+            try:
                 for _ in range(_MAX_READ_COUNT):
                     if not self._tcp_transport.is_reading():
                         break
                     if not (length := self._socket.recv_into(tls_protocol.get_buffer(-1))):
                         break
                     tls_protocol.buffer_updated(length)
+            except BlockingIOError:
+                pass
+            except OSError as error:
+                # The kernel reports an error once, so the event loop finds only an end.
+                self._socket_error = error
         self._peeked_messages = None
         return messages

@@ -1,6 +1,7 @@
 package org.bilbrook.transport;
 
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SocketChannel;
@@ -48,7 +49,13 @@ final class ConnectionTimestamps implements SendTimer {
     readTimestampNs = ReceiveClock.NO_TIMESTAMP;
     streamSocket.discardSendTimestamps(buffers.sendTimestampHeaders);
     // The channel distinguishes an empty socket from one that has ended.
-    return channel.read(input);
+    int repeatedLength = channel.read(input);
+    // The kernel reports an error once, and then an end. Only after an error has it dropped the
+    // peer.
+    if (length < 0 && repeatedLength < 0 && !SocketDescriptors.hasPeer(streamSocket.descriptor())) {
+      throw new SocketException("Connection reset or timed out");
+    }
+    return repeatedLength;
   }
 
   /**

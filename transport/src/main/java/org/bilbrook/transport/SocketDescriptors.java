@@ -81,6 +81,16 @@ final class SocketDescriptors {
     }
   }
 
+  /** Returns false once the connection of {@code descriptor} has been reset or has timed out. */
+  static boolean hasPeer(int descriptor) {
+    var query = new SocketDescriptors();
+    try {
+      return query.callFunction(Libc.GETPEERNAME, descriptor);
+    } finally {
+      Reference.reachabilityFence(query);
+    }
+  }
+
   /** Returns null if {@code function} reports no IP address for {@code descriptor}. */
   private @Nullable InetSocketAddress readAddress(@Nullable MethodHandle function, int descriptor)
       throws IOException {
