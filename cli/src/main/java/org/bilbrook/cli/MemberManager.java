@@ -52,7 +52,7 @@ final class MemberManager {
     topology = leader.fetchTopology();
   }
 
-  String formatMembers() {
+  String formatMembers() throws IOException {
     var table = new TextTable("NAME", "ROLE", "ADDRESS", "ZONE", "STATE", "PARENTS");
     var notes = new StringBuilder();
     for (Member member : topology.members()) {
@@ -73,6 +73,11 @@ final class MemberManager {
         .filter(node -> topology.findMember(node.name()) == null)
         .forEach(
             it -> notes.append(it.name()).append(" is in this cluster file, but no member.\n"));
+    listUnknownNames().stream()
+        .filter(name -> file.findNode(name) == null)
+        .forEach(
+            it ->
+                notes.append(it).append(" has a certificate, but is no member and not removed.\n"));
     return table + notes.toString();
   }
 
@@ -96,7 +101,8 @@ final class MemberManager {
       removeReplica(member, "", removal.timeout);
       return;
     }
-    if (member != null || file.findNode(name) == null) {
+    boolean isUnknown = listUnknownNames().contains(name);
+    if (!isUnknown) {
       changes.removeMember(topology, name);
     }
     loadFile().replaceNode(name, null);
@@ -105,7 +111,9 @@ final class MemberManager {
         moveClients(member, removal.timeout);
       }
       leader.removeMember(name);
-    } else if (topology.removedNames().contains(name)) {
+    } else if (isUnknown) {
+      leader.retireName(name);
+    } else {
       // The name may be a replica's whose removal is not fenced yet.
       waitUntil(removal.timeout, () -> ReplicaRequests.pollFence(client));
     }
@@ -114,7 +122,7 @@ final class MemberManager {
 
   void replaceMember(String oldName, String newName, RemovalOptions removal) throws IOException {
     Member successor = MemberChanges.getMember(topology, newName);
-    if (!topology.removedNames().contains(oldName)) {
+    if (!topology.removedNames().contains(oldName) && !listUnknownNames().contains(oldName)) {
       Member old = MemberChanges.getMember(topology, oldName);
       MemberChanges.checkSameRole(old, successor.role());
       if (old.role() == NodeRole.REPLICA) {
@@ -146,6 +154,20 @@ final class MemberManager {
     loadFile().replaceNode(oldName, node).writeFile();
     System.out.println("Removed " + oldName + ". Disable its service, and delete its key.");
     printStartInstructions(edited, newName);
+  }
+
+  /**
+   * Returns the nodes that have an entry or a certificate here, but of which the log knows nothing.
+   * A restore erases the nodes that were added since the backup, and the replicas that its cluster
+   * file lacks.
+   */
+  private List<String> listUnknownNames() throws IOException {
+    return Stream.concat(
+            file.getNodes().stream().map(NodeConfig::name),
+            new CertificateStore(file).listNodeNames().stream())
+        .distinct()
+        .filter(it -> topology.findMember(it) == null && !topology.removedNames().contains(it))
+        .toList();
   }
 
   private void removeReplica(Member replica, String successorName, Duration timeout)

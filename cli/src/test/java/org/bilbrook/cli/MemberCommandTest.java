@@ -19,6 +19,8 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
+import org.bilbrook.server.node.admin.CertificateAuthority;
+import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.FirmSpec;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
@@ -126,6 +128,13 @@ class MemberCommandTest {
       assertEquals(original, Files.readString(file));
     }
     assertRefusal("use a new name", "add", "second", "--role=ingress", "--host=127.0.0.1");
+
+    // A restore leaves the certificate of a node that the log does not know.
+    new CertificateAuthority(new CertificateStore(cluster.getConfig())).issueCertificate("erased");
+    assertTrue(runCommand("member", "list").contains("erased has a certificate, but is no member"));
+    runCommand("member", "remove", "erased");
+    assertFalse(runCommand("member", "list").contains("erased"));
+    assertRefusal("use a new name", "add", "erased", "--role=ingress", "--host=127.0.0.1");
     runCommand("status", "--wait=60s");
   }
 

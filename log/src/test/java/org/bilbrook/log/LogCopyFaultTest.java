@@ -112,6 +112,21 @@ class LogCopyFaultTest {
   }
 
   @Test
+  void replicaDoesNotStartOnInterruptedRestore() {
+    MemoryDisk target = replica.createEmptyDisk();
+    MemoryDisk backup = cluster.createBackup(replica);
+    target.schedulePowerLoss(8);
+    assertThrows(
+        MemoryDisk.PowerLoss.class, () -> new LogCopier(backup, target, SEGMENT_LENGTH).copyLog());
+    target.cutPower();
+    replica.crash();
+    replica.setDisk(target);
+
+    String message = assertThrows(IllegalArgumentException.class, replica::start).getMessage();
+    assertTrue(message.contains("repeat 'bilbrook log restore'"), message);
+  }
+
+  @Test
   void interruptedRepeatKeepsEarlierBackup() {
     MemoryDisk backup = cluster.createBackup(replica);
     // Enough rounds for the new snapshot to replace the earlier one's file, and to lie beside it.

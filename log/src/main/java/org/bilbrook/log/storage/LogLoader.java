@@ -51,6 +51,10 @@ public final class LogLoader {
 
   /** Loads a replica's directory for writing. */
   public static Result recoverLog(Disk disk, LogTail tail) {
+    if (disk.hasFile(LogFiles.INCOMPLETE_NAME) && !disk.hasFile(LogFiles.METADATA_NAME)) {
+      throw new IllegalArgumentException(
+          disk + " holds an interrupted restore; repeat 'bilbrook log restore', or move it aside");
+    }
     var loader = new LogLoader(disk, tail);
     boolean isComplete = loader.loadLog();
     tail.getSnapshot().deleteStaleSegments(disk, () -> {});

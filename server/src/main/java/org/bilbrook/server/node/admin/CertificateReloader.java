@@ -1,10 +1,8 @@
 package org.bilbrook.server.node.admin;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
-import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -74,25 +72,10 @@ public final class CertificateReloader {
       throw new IOException("the CA has changed, which needs a restart");
     }
     certificate.verify(caCertificate.getPublicKey());
-    checkKeyPair(loaded);
     material.replaceKeys(loaded);
     Instant notAfter = certificate.getNotAfter().toInstant();
     Instant caNotAfter = caCertificate.getNotAfter().toInstant();
     expiryTime = notAfter.isBefore(caNotAfter) ? notAfter : caNotAfter;
     LOG.info("Reloaded the certificate of {}, which expires at {}", name, expiryTime);
-  }
-
-  private void checkKeyPair(TlsMaterial loaded) throws IOException, GeneralSecurityException {
-    byte[] message = name.getBytes(StandardCharsets.UTF_8);
-    Signature signature = Signature.getInstance("SHA256withECDSA");
-    signature.initSign(loaded.getPrivateKey());
-    signature.update(message);
-    byte[] signed = signature.sign();
-    signature.initVerify(loaded.getCertificate().getPublicKey());
-    signature.update(message);
-    if (!signature.verify(signed)) {
-      throw new IOException(
-          store.getKeyFile(name) + " is not the key of " + store.getCertificateFile(name));
-    }
   }
 }

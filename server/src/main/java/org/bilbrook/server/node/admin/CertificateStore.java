@@ -2,8 +2,11 @@ package org.bilbrook.server.node.admin;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -11,6 +14,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
@@ -45,6 +49,20 @@ public final class CertificateStore {
     return directory.resolve(name + ".pem");
   }
 
+  /** Returns the names of the nodes that have a certificate here, sorted. */
+  public List<String> listNodeNames() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.endsWith(".pem"))
+          .map(name -> name.substring(0, name.lastIndexOf('.')))
+          .filter(name -> !name.equals(CA_NAME) && !name.equals(ADMIN_NAME))
+          .filter(NodeConfig::isValidName)
+          .sorted()
+          .toList();
+    }
+  }
+
   public Path getKeyFile(String name) {
     return directory.resolve(name + ".key");
   }
@@ -66,7 +84,27 @@ public final class CertificateStore {
     if (!name.equals(material.getName())) {
       throw new IOException(file + " is the certificate of " + material.getName());
     }
+    checkKeyPair(name, material);
     return material;
+  }
+
+  /** The two files are copied one after the other, and TLS finds a mismatch only at the peer. */
+  private void checkKeyPair(String name, TlsMaterial material) throws IOException {
+    String problem = getKeyFile(name) + " is not the key of " + getCertificateFile(name);
+    try {
+      byte[] message = name.getBytes(StandardCharsets.UTF_8);
+      Signature signature = Signature.getInstance("SHA256withECDSA");
+      signature.initSign(material.getPrivateKey());
+      signature.update(message);
+      byte[] signed = signature.sign();
+      signature.initVerify(material.getCertificate().getPublicKey());
+      signature.update(message);
+      if (!signature.verify(signed)) {
+        throw new IOException(problem);
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(problem + ": " + e.getMessage(), e);
+    }
   }
 
   /** Returns the time from which peers refuse the identity {@code name}. */

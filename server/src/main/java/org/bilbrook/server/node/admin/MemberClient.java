@@ -32,6 +32,10 @@ public record MemberClient(AdminClient client) {
     return callLeader(MemberCommands.REMOVE_COMMAND, Map.of(NAME_ARGUMENT, name));
   }
 
+  public Topology retireName(String name) throws IOException {
+    return callLeader(MemberCommands.RETIRE_COMMAND, Map.of(NAME_ARGUMENT, name));
+  }
+
   public Topology exchangeMember(String oldName, NodeConfig successor) throws IOException {
     return callLeader(
         MemberCommands.EXCHANGE_COMMAND,

@@ -21,6 +21,7 @@ public final class MemberCommands {
   static final String ADD_COMMAND = "member.add";
   static final String DRAIN_COMMAND = "member.drain";
   static final String REMOVE_COMMAND = "member.remove";
+  static final String RETIRE_COMMAND = "member.retire";
   static final String EXCHANGE_COMMAND = "member.exchange";
   static final String NAME_ARGUMENT = "name";
 
@@ -65,6 +66,11 @@ public final class MemberCommands {
         arguments ->
             commands.commitChange(
                 it -> changes.removeMember(it, getArgument(arguments, NAME_ARGUMENT))));
+    registry.accept(
+        RETIRE_COMMAND,
+        arguments ->
+            commands.commitChange(
+                it -> changes.retireName(it, getArgument(arguments, NAME_ARGUMENT))));
     registry.accept(
         EXCHANGE_COMMAND,
         arguments -> {

@@ -51,6 +51,14 @@ public record MemberChanges(ClusterConfig file) {
     return checkRelayTree(topology, updated.removeMembers(Set.of(name)));
   }
 
+  /** Refuses for good the name of a node that is no member, such as one that a restore erased. */
+  public Topology retireName(Topology topology, String name) {
+    if (topology.findMember(name) != null) {
+      throw new IllegalArgumentException(name + " has become a member; repeat the command");
+    }
+    return topology.removeMembers(Set.of(name));
+  }
+
   /**
    * Gives {@code successor} the position and the children of the node {@code oldName} in one step,
    * so that every other relay keeps its stripes.

@@ -2,6 +2,8 @@ package org.bilbrook.server.node.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +57,16 @@ class CertificateReloaderTest {
     assertNotEquals(firstCertificate, derived.getCertificate());
     assertEquals(store.loadCertificate(NAME), derived.getCertificate());
     assertEquals(store.readExpiryTime(NAME), reloader.getExpiryTime());
+  }
+
+  @Test
+  void refusesToStartBetweenCopiesOfCertificateAndKey() throws IOException {
+    String oldKey = Files.readString(store.getKeyFile(NAME));
+    authority.issueCertificate(NAME);
+    Files.writeString(store.getKeyFile(NAME), oldKey);
+
+    String message = assertThrows(IOException.class, () -> store.loadMaterial(NAME)).getMessage();
+    assertTrue(message.contains(NAME + ".key is not the key of"), message);
   }
 
   @Test
