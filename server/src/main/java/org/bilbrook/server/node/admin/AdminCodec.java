@@ -55,13 +55,6 @@ final class AdminCodec {
     return decoder;
   }
 
-  /**
-   * Returns whether the message of the last {@link #readHeader} has the field at {@code offset}.
-   */
-  boolean hasField(int offset) {
-    return offset < headerDecoder.blockLength();
-  }
-
   /** Copies a variable-length field, given the decoder's method that wraps it. */
   static byte[] readBytes(Consumer<DirectBuffer> fieldWrapper) {
     UnsafeBuffer field = new UnsafeBuffer();

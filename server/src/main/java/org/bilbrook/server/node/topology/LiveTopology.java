@@ -208,15 +208,15 @@ public final class LiveTopology implements Supplier<Topology> {
             .toList());
   }
 
-  /** Returns a view with the active servers of {@code role}, or with all if none is active. */
+  /**
+   * Returns a view with the active servers of {@code role} at known addresses, or else with all.
+   */
   public static ClusterConfig selectServers(Topology topology, NodeRole role, ClusterConfig file) {
     List<Member> servers = topology.listServers(role);
-    boolean isAnyActive = servers.stream().anyMatch(Member::isActive);
+    List<Member> active =
+        servers.stream().filter(it -> it.isActive() && it.location().isKnown()).toList();
     return file.withNodes(
-        servers.stream()
-            .filter(it -> it.isActive() || !isAnyActive)
-            .map(it -> it.toConfig(file))
-            .toList());
+        (active.isEmpty() ? servers : active).stream().map(it -> it.toConfig(file)).toList());
   }
 
   private static String formatEndpoints(List<Endpoint> endpoints) {

@@ -73,9 +73,11 @@ public final class PeerAddresses implements PeerLocator {
     }
     for (Topology topology : List.of(loggedTopology, fileTopology)) {
       for (Member member : topology.members()) {
-        candidates
-            .computeIfAbsent(member.name(), _ -> new ArrayList<>())
-            .add(Address.fromLocation(member.location()));
+        if (member.location().isKnown()) {
+          candidates
+              .computeIfAbsent(member.name(), _ -> new ArrayList<>())
+              .add(Address.fromLocation(member.location()));
+        }
       }
     }
     candidatesByName = candidates;

@@ -71,6 +71,10 @@ class TopologyTest {
     assertEquals(List.of("a", "b"), listEndpointNames(joining));
     assertEquals(List.of("a", "b", "c"), listEndpointNames(active));
     assertEquals(List.of("a", "b"), listEndpointNames(leaving));
+    assertEquals(
+        List.of("a", "b"),
+        listEndpointNames(
+            active.updateMember("c", it -> it.withLocation(it.location().withoutHost()))));
     assertEquals(active, CHANGES.addMember(leaving, node));
   }
 
