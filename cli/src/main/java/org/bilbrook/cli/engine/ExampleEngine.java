@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -25,6 +26,7 @@ import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.ResultCursor;
 import org.bilbrook.protocol.ResultLabel;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,7 @@ public final class ExampleEngine implements FeedListener {
   private @Nullable GatewayClient publisher;
   private long resultCount;
 
-  /** The number of this gateway's results that the log is known to have. */
+  /** The number of this gateway's results that the log had at the logon. */
   private long publishedCount;
 
   private ExampleEngine(int gatewayId, Map<String, Instant> closureTimes) {
@@ -67,7 +69,13 @@ public final class ExampleEngine implements FeedListener {
    */
   public static String runEngine(Credentials credentials, Map<String, Instant> closureTimes)
       throws IOException, InterruptedException {
-    GatewaySettings settings = GatewaySettings.create(credentials).asStandbyPublisher();
+    return runEngine(credentials, GatewaySettings.create(credentials), closureTimes);
+  }
+
+  static String runEngine(
+      Credentials credentials, GatewaySettings gateway, Map<String, Instant> closureTimes)
+      throws IOException, InterruptedException {
+    GatewaySettings settings = gateway.asStandbyPublisher();
     ParticipantSettings feedSettings =
         ParticipantSettings.createDefault().withStartSequence(1).withEvents();
     var engine = new ExampleEngine(settings.gatewayId(), closureTimes);
@@ -106,9 +114,10 @@ public final class ExampleEngine implements FeedListener {
     for (int index = batch.getOrderCount(); index < batch.getRecordCount(); index++) {
       if (batch.isSessionEnd(index)) {
         market.cancelOrders(batch.getGatewayId(index));
-      } else if (publisher == null && batch.getGatewayId(index) == gatewayId) {
-        publishedCount++;
       }
+    }
+    if (publisher == null) {
+      skipPublishedResults(delivery.getResults());
     }
     publishResults();
   }
@@ -118,16 +127,37 @@ public final class ExampleEngine implements FeedListener {
     stopReasons.add("the feed ended: " + error.getMessage());
   }
 
-  /** Returns null while another engine is live. */
+  /** Returns null unless the logon succeeds, as while another engine is live or no ingress is. */
   private @Nullable GatewayClient tryLogOn(GatewaySettings settings)
       throws GatewayException, InterruptedException {
+    var outcomes = new Outcomes();
     try {
-      return GatewayClient.connect(settings, new Outcomes(stopReasons));
+      GatewayClient client = GatewayClient.connect(settings, outcomes);
+      var _ = outcomes.stopReason.thenAccept(stopReasons::add);
+      return client;
     } catch (GatewayException e) {
-      if (e.isOccupied()) {
-        return null;
+      if (outcomes.isRejected) {
+        throw e;
       }
-      throw e;
+      if (!e.isOccupied()) {
+        System.err.println("bilbrook: repeating the logon: " + e.getMessage());
+      }
+      return null;
+    }
+  }
+
+  /** If an engine with other rules has published, continuing would lose or repeat results. */
+  private void skipPublishedResults(ResultCursor results) {
+    while (results.next()) {
+      if (results.getGatewayId() == gatewayId) {
+        Result expected = unpublishedResults.pollFirst();
+        if (expected == null
+            || !expected.text().equals(new String(results.copyPayload(), US_ASCII))) {
+          throw new IllegalStateException(
+              "the result with sequence number %d differs from this engine's; its publisher had other rules or gate closures"
+                  .formatted(results.getSequence()));
+        }
+      }
     }
   }
 
@@ -142,10 +172,9 @@ public final class ExampleEngine implements FeedListener {
   }
 
   private void publishResults() {
-    while (!unpublishedResults.isEmpty()
-        && (publisher != null || unpublishedResults.getFirst().number() <= publishedCount)) {
+    while (publisher != null && !unpublishedResults.isEmpty()) {
       Result result = unpublishedResults.removeFirst();
-      if (publisher != null && result.number() > publishedCount) {
+      if (result.number() > publishedCount) {
         submitResult(publisher, result);
       }
     }
@@ -162,19 +191,26 @@ public final class ExampleEngine implements FeedListener {
     }
   }
 
-  private record Outcomes(BlockingQueue<String> stopReasons) implements GatewayListener {
+  /** The listener of one logon attempt. */
+  private static final class Outcomes implements GatewayListener {
+    final CompletableFuture<String> stopReason = new CompletableFuture<>();
+    volatile boolean isRejected;
+
     @Override
     public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
 
     @Override
     public void onRefused(long gatewaySequence, RefusalReason reason) {
-      stopReasons.add("result " + gatewaySequence + " was refused: " + reason);
+      stopReason.complete("result " + gatewaySequence + " was refused: " + reason);
     }
 
     @Override
     public void onStateChanged(GatewayState state, String reason) {
-      if (state.isFinal() && state != GatewayState.OCCUPIED) {
-        stopReasons.add("the publisher is " + state + ": " + reason);
+      if (state == GatewayState.REJECTED) {
+        isRejected = true;
+      }
+      if (state.isFinal()) {
+        stopReason.complete("the publisher is " + state + ": " + reason);
       }
     }
   }

@@ -18,8 +18,9 @@ final class Market {
   static final int SNAPSHOT_INTERVAL = 100;
 
   private static final int LEVELS_PER_PART = 20;
+  private static final String PRODUCT_NAME = "[\\w.-]{1,32}";
   private static final Pattern PRODUCT_ORDER =
-      Pattern.compile("([\\w.-]{1,32}) ((?:BUY|SELL|CANCEL) .*)");
+      Pattern.compile("(" + PRODUCT_NAME + ") ((?:BUY|SELL|CANCEL) .*)");
 
   private static final class Product {
     final OrderBook book = new OrderBook();
@@ -36,11 +37,21 @@ final class Market {
   private final Set<String> closedProducts = new HashSet<>();
   private final Map<String, Product> products = new TreeMap<>();
 
+  /** Their firms cannot cancel. Orders that an ingress had accepted can still follow that event. */
+  private final Set<Integer> blockedGatewayIds = new HashSet<>();
+
   /** For orders without a product. Its trades are public, and have no topic. */
   private final OrderBook defaultBook = new OrderBook();
 
   /** {@code closureTimes} has the gate closure of some products. */
   Market(BiConsumer<ResultLabel, String> publisher, Map<String, Instant> closureTimes) {
+    for (String name : closureTimes.keySet()) {
+      if (!name.matches(PRODUCT_NAME)) {
+        throw new IllegalArgumentException(
+            "the product \"%.80s\" of a gate closure does not match %s"
+                .formatted(name, PRODUCT_NAME));
+      }
+    }
     pendingClosures = new TreeMap<>(closureTimes);
     this.publisher = publisher;
   }
@@ -49,7 +60,10 @@ final class Market {
   void applyEvent(MarketEvent event) {
     if (event.kind() == MarketEvent.Kind.REVOKE
         || (event.kind() == MarketEvent.Kind.SUSPEND && !event.allowsCancels())) {
+      blockedGatewayIds.add(event.gatewayId());
       cancelOrders(event.gatewayId());
+    } else if (event.hasGateway()) {
+      blockedGatewayIds.remove(event.gatewayId());
     }
     Instant now = Instant.ofEpochSecond(0, event.utcNs());
     pendingClosures.forEach(
@@ -67,7 +81,8 @@ final class Market {
   void applyOrder(long sequence, int gatewayId, String text, boolean isCancelOnly) {
     Matcher fields = PRODUCT_ORDER.matcher(text);
     boolean hasProduct = fields.matches();
-    if (isCancelOnly && OrderBook.isOrder(hasProduct ? fields.group(2) : text)) {
+    if (blockedGatewayIds.contains(gatewayId)
+        || (isCancelOnly && OrderBook.isOrder(hasProduct ? fields.group(2) : text))) {
       return;
     }
     if (!hasProduct) {

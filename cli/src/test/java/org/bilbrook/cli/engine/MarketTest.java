@@ -1,6 +1,7 @@
 package org.bilbrook.cli.engine;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Instant;
@@ -15,6 +16,8 @@ import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.protocol.ResultBody;
 import org.bilbrook.protocol.ResultLabel;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MarketTest {
   private final List<String> results = new ArrayList<>();
@@ -78,6 +81,27 @@ class MarketTest {
             "Q50 LEVEL SELL 0 11",
             "Q50 CLOSED"),
         results);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REVOKE, REINSTATE", "SUSPEND, REINSTATE", "SUSPEND, SUSPEND"})
+  void ignoresOrdersWhileFirmCannotCancel(MarketEvent.Kind startKind, MarketEvent.Kind endKind) {
+    market.applyEvent(new MarketEvent(startKind, 1, 0, false));
+    market.applyEvent(new MarketEvent(MarketEvent.Kind.TIME, 2, 0, false));
+    market.applyOrder(1, 0, "Q48 BUY 5 10", false);
+    market.applyOrder(2, 0, "BUY 5 10", false);
+    market.applyOrder(3, 8, "SELL 5 10", false);
+    market.applyEvent(new MarketEvent(endKind, 3, 0, endKind == MarketEvent.Kind.SUSPEND));
+    market.applyOrder(4, 0, "Q48 BUY 1 10", false);
+
+    assertEquals(List.of("Q48 LEVEL BUY 1 10"), results);
+  }
+
+  @Test
+  void refusesClosureOfImpossibleProduct() {
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> new Market(this::addResult, Map.of(" Q48", Instant.EPOCH)));
   }
 
   private void addResult(ResultLabel label, String text) {

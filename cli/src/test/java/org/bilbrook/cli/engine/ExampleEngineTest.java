@@ -1,0 +1,85 @@
+package org.bilbrook.cli.engine;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.bilbrook.client.Credentials;
+import org.bilbrook.client.gateway.GatewayException;
+import org.bilbrook.client.gateway.GatewaySettings;
+import org.bilbrook.client.participant.ParticipantClient;
+import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.local.LocalCluster;
+import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmRole;
+import org.bilbrook.server.node.admin.FirmSpec;
+import org.bilbrook.server.setup.LocalTopology;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The engine's logon and replay, against real processes. */
+@Timeout(240)
+class ExampleEngineTest {
+  @Test
+  void survivesIngressOutageButNotRejectionOrOtherRules(@TempDir Path directory) throws Exception {
+    var topology = LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1);
+    try (var cluster = LocalCluster.start(directory, topology)) {
+      cluster.awaitReady(LocalCluster.START_TIMEOUT);
+      var roles = Set.of(FirmRole.PUBLISHER, FirmRole.PARTICIPANT);
+      Credentials credentials =
+          cluster
+              .addFirms(List.of(new FirmSpec("engine", roles, 1, Firm.NO_RATE_LIMIT)))
+              .getFirst();
+      GatewaySettings settings = GatewaySettings.create(credentials);
+      Credentials reader =
+          cluster
+              .addFirms(
+                  List.of(
+                      new FirmSpec(
+                          "reader",
+                          Set.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT),
+                          1,
+                          Firm.NO_RATE_LIMIT)))
+              .getFirst();
+      assertThrows(GatewayException.class, () -> ExampleEngine.runEngine(reader, Map.of()));
+      cluster.getNode("ingress-1").kill();
+      GatewaySettings shortSettings = settings.withLogonTimeout(Duration.ofSeconds(1));
+      var engine =
+          new FutureTask<>(
+              () ->
+                  ExampleEngine.runEngine(
+                      credentials, shortSettings, Map.of("Q48", Instant.EPOCH)));
+      Thread thread = Thread.ofPlatform().start(engine);
+      try {
+        assertThrows(TimeoutException.class, () -> engine.get(3, TimeUnit.SECONDS));
+        cluster.getNode("ingress-1").start();
+        awaitFirstResult(reader);
+      } finally {
+        thread.interrupt();
+        thread.join();
+      }
+
+      String reason = ExampleEngine.runEngine(credentials, Map.of());
+
+      assertTrue(reason.contains("sequence number 1 differs"), reason);
+    }
+  }
+
+  private static void awaitFirstResult(Credentials credentials) throws InterruptedException {
+    var latch = new CountDownLatch(1);
+    var settings = ParticipantSettings.createDefault().withStartSequence(1);
+    try (var _ = ParticipantClient.start(credentials, settings, _ -> latch.countDown())) {
+      latch.await();
+    }
+  }
+}
