@@ -13,6 +13,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bilbrook.batch import Ciphertext
+from bilbrook.data_validator import SILENCE_TIMEOUT_S, DataValidator
 from bilbrook.socket_times import HAS_RAW_CLOCK, read_raw_clock_ns
 from bilbrook.wire import (
     CONNECTION_ERRORS,
@@ -35,7 +36,6 @@ _OPTION_STANDBY, _OPTION_ORDERING = 2, 4
 _FLAG_LATE, _FLAG_HOLD, _FLAG_REPLAYED, _FLAG_MODEL_ONLY, _FLAG_NO_LEADER = 1, 2, 8, 16, 32
 _KEY_FORMAT = "24xqQqii16s32sBi"
 _HEARTBEAT_FORMAT = "24xBq"
-_SILENCE_TIMEOUT_S = 1.0
 _PROGRESS_INTERVAL_S = 0.1
 # The first probes come faster, so that the relay soon knows the path delay.
 _INITIAL_PROGRESS_INTERVAL_S = 0.02
@@ -124,6 +124,7 @@ class RelaySession:
         # Only the data connection waits, so that a slow consumer delays no ServerStatus.
         self._queue_capacity = asyncio.Semaphore(_MAX_QUEUED_COUNT)
         self._prober = Prober(None)
+        self._validator = DataValidator()
         self.is_replaying = False
         self._is_stopped = False
         self._stalled_heartbeat_count = 0
@@ -197,6 +198,7 @@ class RelaySession:
             if key and batch_number < subscription[0] and batch_number in self._ciphertexts:
                 del self._keys[batch_number], self._ciphertexts[batch_number]
                 self._next_batch_number += 1
+                self._validator.record_authentic_progress()
             else:
                 await self._process_message()
 
@@ -217,6 +219,7 @@ class RelaySession:
         del self._keys[key.batch_number], self._ciphertexts[key.batch_number]
         self._next_batch_number += 1
         self._stalled_heartbeat_count = 0
+        self._validator.record_authentic_progress()
         if key.flags & _FLAG_HOLD and self._relay_time_ns[0]:
             # The lower bound trails market time by the path delay, which the relay has measured.
             lead_ns = min(key.path_compensation_ns, key.max_lead_ns - key.clock_bound_ns)
@@ -258,10 +261,11 @@ class RelaySession:
             connection.send(encode_feed_message(_ATTACH, ticket))
             while True:
                 await self._queue_capacity.acquire()
-                message = await connection.receive(_SILENCE_TIMEOUT_S, VERSION)
+                message = await connection.receive(SILENCE_TIMEOUT_S, VERSION)
                 if message.template_id == _CIPHERTEXT:
                     message.unpack_fields("q")  # Checks the unauthenticated block length.
                 else:
+                    self._validator.check_nonce(*message.unpack_fields("q"))
                     message = unseal_message(secret, message)
                 self.data_message_count += 1
                 self._add_message(message, True)
@@ -286,10 +290,12 @@ class RelaySession:
         self._discard_refuted_probes(now_ns)
 
     async def _process_message(self) -> None:
+        self._validator.start_wait()
         received = await self._messages.get()
         if isinstance(received, Exception):
             raise received
         message, is_from_data_connection = received
+        self._validator.end_wait(is_from_data_connection)
         if is_from_data_connection:
             self._queue_capacity.release()
         self.is_stalled = False
@@ -315,6 +321,7 @@ class RelaySession:
                     self.model_batch = ciphertext.decrypt_batch(key.key, key.digest)
                     if self.model_batch is None:
                         raise self._create_ciphertext_error()
+                    self._validator.record_authentic_progress()
             else:
                 self._keys[key.batch_number] = key
 
@@ -323,6 +330,7 @@ class RelaySession:
         if self._next_batch_number in self._keys and len(self._ciphertexts) > 64:
             raise self._create_ciphertext_error()
         self._ciphertexts[batch_number] = Ciphertext(data)
+        self._validator.add_ciphertext(len(data))
 
     def _record_relay_state(self, message: Message, flags: int) -> None:
         self.is_replaying = bool(flags & _FLAG_REPLAYED)
@@ -339,7 +347,10 @@ class RelaySession:
         flags, next_batch_number = message.unpack_fields(_HEARTBEAT_FORMAT)
         self._record_relay_state(message, flags)
         is_batch_missing = next_batch_number > self._next_batch_number
-        self.is_live = not flags & (_FLAG_REPLAYED | _FLAG_NO_LEADER) and not is_batch_missing
+        is_progress = not is_batch_missing and not self._is_stale(*message.unpack_fields("q"))
+        if is_progress:
+            self._validator.record_authentic_progress()
+        self.is_live = is_progress and not flags & (_FLAG_REPLAYED | _FLAG_NO_LEADER)
         self.is_stalled = not self.is_live
         if is_batch_missing or self._next_batch_number in self._keys:
             self._stalled_heartbeat_count += 1
@@ -348,6 +359,12 @@ class RelaySession:
                 and self._next_batch_number in self._ciphertexts
             ) or self._stalled_heartbeat_count > _MAX_STALLED_HEARTBEAT_COUNT:
                 raise self._create_ciphertext_error()
+
+    def _is_stale(self, send_time_ns: int) -> bool:
+        """A path can hold heartbeats back, and pass on one for each timeout."""
+        if not send_time_ns or not self._probe_arrivals_ns:
+            return False
+        return self._compute_latest_market_time_ns() - send_time_ns > SILENCE_TIMEOUT_S * 1e9
 
     def _create_ciphertext_error(self) -> ConnectionError:
         return ConnectionError(f"the ciphertext of batch {self._next_batch_number} was altered")

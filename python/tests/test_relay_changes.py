@@ -36,6 +36,8 @@ class ScriptedRelay:
 
     def __init__(self) -> None:
         self.reject_status = 0
+        self.nonce = 0
+        self.nonce_step = 1
         self.heartbeat_flags = 0
         self.next_batch_number = 0
         self.live_end_batch_number = POSITION.next_batch_number + 1
@@ -141,8 +143,10 @@ class ScriptedRelay:
         )
 
     def _send_sealed(self, framed_message: bytes) -> None:
-        data = AESGCM(SECRET).encrypt(bytes(12), framed_message[4:], None)
-        self._send_data(encode_message(SCHEMA_ID, SEALED, bytes(8), data, VERSION))
+        self.nonce += self.nonce_step
+        nonce = struct.pack("<q", self.nonce)
+        data = AESGCM(SECRET).encrypt(nonce + bytes(4), framed_message[4:], None)
+        self._send_data(encode_message(SCHEMA_ID, SEALED, nonce, data, VERSION))
 
 
 def read_batch_during(

@@ -51,6 +51,9 @@ final class RelayConnector
   /** Null unless a planned switch is in progress or recent. */
   private @Nullable LagGrowth lagGrowth;
 
+  /** The part of the current stall that went to the transfer of long messages. */
+  private long transferDurationNs;
+
   private long nextDeadlineNs;
   private long holdEndTimeNs;
   private boolean hasLoggedOn;
@@ -104,7 +107,9 @@ final class RelayConnector
   }
 
   void doWork(long nowNs) {
-    if (isStalled && connectTimeoutNs > 0 && stallClock.checkExpiry(nowNs, connectTimeoutNs)) {
+    if (isStalled
+        && connectTimeoutNs > 0
+        && stallClock.checkExpiry(nowNs, connectTimeoutNs + transferDurationNs)) {
       reporter.reportError(createTimeoutError());
       return;
     }
@@ -270,6 +275,12 @@ final class RelayConnector
     }
   }
 
+  /** If a transfer restarted the connect timeout, each new session without keys could. */
+  @Override
+  public void onTransfer(RelaySession session, long durationNs) {
+    transferDurationNs += isActive(session) ? durationNs : 0;
+  }
+
   @Override
   public void onHold(long timeNs) {
     holdEndTimeNs = timeNs;
@@ -350,6 +361,7 @@ final class RelayConnector
   private void recordStall() {
     if (!isStalled) {
       isStalled = true;
+      transferDurationNs = 0;
       stallClock.restartAt(clock.nanoTime());
     }
   }

@@ -46,6 +46,9 @@ final class RelaySession {
     /** A session is stalled while it has neither the next batch nor a confirmed live end. */
     void onStallChanged(RelaySession session, boolean isStalled);
 
+    /** A part of a long message, which is not authenticated yet, has taken {@code durationNs}. */
+    void onTransfer(RelaySession session, long durationNs);
+
     /** A held batch needs {@link #runTimers} at {@code timeNs}. */
     void onHold(long timeNs);
 
@@ -74,6 +77,7 @@ final class RelaySession {
   private final NanoClock clock;
   private final RelayClock relayClock;
   private final PendingBatches pending;
+  private final DataValidator validator = new DataValidator();
   private final Delivery delivery;
   private final byte[] secret = new byte[BatchCipher.KEY_LENGTH];
   private final Connection control;
@@ -132,7 +136,7 @@ final class RelaySession {
     if (nowNs - lastProgressTimeNs > timeoutNs) {
       // This thread may have been paused since its last poll, so confirm after one more poll.
       if (isTimeoutSuspected) {
-        close("no message for " + TimeUnit.NANOSECONDS.toMillis(timeoutNs) + " ms");
+        close("no progress for " + TimeUnit.NANOSECONDS.toMillis(timeoutNs) + " ms");
       }
       isTimeoutSuspected = true;
       return TIMEOUT_CONFIRMATION_NS;
@@ -230,6 +234,7 @@ final class RelaySession {
     if (batch != null && key.flags().modelOnly()) {
       history.adoptModel(pending.decryptBatch(batch));
       pending.removeBatch(key.batchNumber());
+      recordAuthenticProgress(receiveTimeNs);
     }
     deliverBatches();
   }
@@ -238,14 +243,20 @@ final class RelaySession {
     relayClock.recordRelayTime(heartbeat.relayTime(), receiveTimeNs);
     // A key that stays undeliverable or absent means that a message was lost, so it must time out.
     if (!pending.hasKeys() && heartbeat.nextBatchNumber() <= streamBatchNumber) {
-      recordProgress(receiveTimeNs);
+      // The listener may have run since receiveTimeNs.
+      long lagNs = relayClock.measureLagNs(heartbeat.relayTime().sendTimeNs(), clock.nanoTime());
+      // A path can hold heartbeats back, and pass on one for each timeout.
+      boolean isStale = lagNs > context.settings().idleTimeout().toNanos();
+      if (!isStale) {
+        recordAuthenticProgress(receiveTimeNs);
+      }
       boolean isReplaying = heartbeat.flags().replayed();
-      context.observer().onStallChanged(this, isReplaying || heartbeat.flags().noLeader());
+      context
+          .observer()
+          .onStallChanged(this, isStale || isReplaying || heartbeat.flags().noLeader());
       if (streamBatchNumber != 0
           && streamBatchNumber == history.getNextBatchNumber()
           && !(isCandidate && isReplaying)) {
-        // The listener may have run since receiveTimeNs.
-        long lagNs = relayClock.measureLagNs(heartbeat.relayTime().sendTimeNs(), clock.nanoTime());
         context.observer().onStreaming(this, isReplaying, lagNs);
       }
     }
@@ -263,7 +274,7 @@ final class RelaySession {
         deliverBatch(batch);
       }
       long nowNs = clock.nanoTime();
-      recordProgress(nowNs);
+      recordAuthenticProgress(nowNs);
       context.observer().onStallChanged(this, false);
       if (relayClock.isProgressOverdue(nowNs)) {
         relayClock.sendProgress(control, history.getNextBatchNumber(), nowNs);
@@ -313,6 +324,11 @@ final class RelaySession {
     }
   }
 
+  private void recordAuthenticProgress(long nowNs) {
+    validator.recordAuthenticProgress();
+    recordProgress(nowNs);
+  }
+
   private void recordProgress(long nowNs) {
     lastProgressTimeNs = nowNs - lastProgressTimeNs > 0 ? nowNs : lastProgressTimeNs;
     isTimeoutSuspected = false;
@@ -328,7 +344,7 @@ final class RelaySession {
 
     @Override
     public void onPartialMessage(Connection source, int receivedLength, long receiveTimeNs) {
-      if (receivedLength - recordedLength >= MIN_PROGRESS_LENGTH) {
+      if (receivedLength - recordedLength >= MIN_PROGRESS_LENGTH && !validator.isKeyOverdue()) {
         recordedLength = receivedLength;
         recordTransfer(receiveTimeNs);
       }
@@ -347,12 +363,15 @@ final class RelaySession {
         pending.addCiphertext(
             batchNumber, codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
         lastBatchNumber = batchNumber;
-        recordTransfer(receiveTimeNs);
+        if (validator.addCiphertext(codec.getBodyLength())) {
+          recordTransfer(receiveTimeNs);
+        }
         deliverBatches();
         prepareForKey(source, codec.getBodyLength());
         return;
       }
       DirectBuffer message = decryptor.seal.unsealMessage(secret, buffer, offset, length);
+      validator.checkNonce(decryptor.seal.getLastNonce());
       boolean isKey = codec.readHeader(message, 0, message.capacity()) == KeyDecoder.TEMPLATE_ID;
       if (isKey) {
         onKey(codec.wrapDecoder(decryptor.keyDecoder), true, receiveTimeNs);
@@ -371,8 +390,10 @@ final class RelaySession {
     /** Ciphertext is progress, unless the stream has passed a key that is still undeliverable. */
     private void recordTransfer(long receiveTimeNs) {
       if (!pending.hasKeys() || lastBatchNumber <= streamBatchNumber) {
+        context
+            .observer()
+            .onTransfer(RelaySession.this, Math.max(0, receiveTimeNs - lastProgressTimeNs));
         recordProgress(receiveTimeNs);
-        context.observer().onStallChanged(RelaySession.this, false);
       }
     }
   }

@@ -35,6 +35,9 @@ public final class FeedCodec {
   /** A ciphertext of up to this length is not sent ahead, but in one write with its key. */
   public static final int MAX_INLINE_LENGTH = 8 << 10;
 
+  /** A key takes the control connection instead of following more later ciphertext than this. */
+  public static final int MAX_LENGTH_BEFORE_KEY = 256 << 10;
+
   /** Value of a release position before a leader has published one. */
   public static final long UNKNOWN_BATCH_NUMBER = -1;
 

@@ -54,6 +54,11 @@ public final class MessageSeal {
     return result;
   }
 
+  /** Returns the nonce of the last message that was unsealed. It rises within a session. */
+  public long getLastNonce() {
+    return decoder.nonce();
+  }
+
   private void ensureCapacity(int length) {
     if (length > input.length) {
       input = new byte[2 * length];

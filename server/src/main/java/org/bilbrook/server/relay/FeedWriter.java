@@ -28,9 +28,6 @@ final class FeedWriter {
   /** No further ciphertext is queued while this much waits for the socket. */
   private static final int MAX_QUEUED_BYTES = 64 << 10;
 
-  /** A key takes the control connection instead of following more later ciphertext than this. */
-  private static final int MAX_LENGTH_BEFORE_KEY = 256 << 10;
-
   /** A batch that is sent this long after its release time counts as replayed, and not as live. */
   static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -177,7 +174,7 @@ final class FeedWriter {
       message.flags().sessionTag(true);
     }
     view.appendResults(message);
-    boolean isBehindData = sentBytes - sent.endPosition() > MAX_LENGTH_BEFORE_KEY;
+    boolean isBehindData = sentBytes - sent.endPosition() > FeedCodec.MAX_LENGTH_BEFORE_KEY;
     if (!isBehindData || !control.send(message.buffer(), 0, message.limit())) {
       writeSealed(data, message);
     }
