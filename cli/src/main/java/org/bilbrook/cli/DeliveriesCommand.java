@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.bilbrook.audit.DeliverySummary;
 import org.bilbrook.audit.HistorySearch;
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.relay.DeliveryGap;
 import org.bilbrook.server.relay.DeliveryRecordReader;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,31 @@ final class DeliveriesCommand implements Callable<Integer> {
     if (output.checkError()) {
       throw new IOException("cannot write to standard output, so the CSV is incomplete");
     }
+    checkGaps();
     return 0;
+  }
+
+  private void checkGaps() throws IOException {
+    List<String> losses = new ArrayList<>();
+    for (Path dataDirectory : dataDirectories) {
+      for (DeliveryGap gap :
+          DeliveryGap.listGaps(DeliveryRecordReader.getDirectory(dataDirectory))) {
+        if (batchNumber == null || gap.containsBatch(batchNumber)) {
+          losses.add(
+              "batches "
+                  + gap.firstBatchNumber()
+                  + " to "
+                  + gap.lastBatchNumber()
+                  + " in "
+                  + dataDirectory);
+        }
+      }
+    }
+    if (!losses.isEmpty()) {
+      throw new IOException(
+          "the CSV is incomplete, because a full, slow or failing disk lost entries of "
+              + String.join("; ", losses));
+    }
   }
 
   private static List<String> readFirmNames(Path source) throws IOException {

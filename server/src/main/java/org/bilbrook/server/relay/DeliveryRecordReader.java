@@ -195,7 +195,7 @@ public final class DeliveryRecordReader {
   }
 
   /** Returns the length of the entry according to its content. */
-  private static int decodeEntry(
+  static int decodeEntry(
       UnsafeBuffer entry, Int2ObjectHashMap<String> namesById, Consumer<Event> consumer) {
     var header = new MessageHeaderDecoder();
     int templateId = MessageSchema.DELIVERY_RECORD.readTemplateId(entry, 0, entry.capacity());

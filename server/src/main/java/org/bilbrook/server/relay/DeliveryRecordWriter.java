@@ -15,13 +15,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.agrona.CloseHelper;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.protocol.sbe.delivery.ChecksumEntryEncoder;
 import org.bilbrook.protocol.sbe.delivery.FirmEntryEncoder;
@@ -34,7 +37,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends a relay's delivery record to numbered segment files, and deletes the oldest beyond a size
- * limit. The record is evidence, not state: an I/O error loses entries but does not stop the relay.
+ * limit. The record is evidence, not state: an I/O error loses entries, which a {@link DeliveryGap}
+ * marks, but does not stop the relay.
  */
 final class DeliveryRecordWriter implements Agent {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeliveryRecordWriter.class);
@@ -48,6 +52,7 @@ final class DeliveryRecordWriter implements Agent {
   private final List<DeliveryRecorder> recorders;
   private final Supplier<FirmRegistry> registry;
   private final NanoClock clock;
+  private final DeliveryGapWriter gaps;
   private final ExpandableArrayBuffer pending = new ExpandableArrayBuffer();
   private final Map<Integer, String> segmentNamesById = new HashMap<>();
   private List<Firm> previousFirms = List.of();
@@ -55,6 +60,7 @@ final class DeliveryRecordWriter implements Agent {
   private long nextWriteTimeNs;
   private @Nullable FileChannel segment;
   private volatile boolean isFailing;
+  private final AtomicLong lostCount = new AtomicLong();
 
   /**
    * Creates a writer; with a {@code maxTotalLength} of 0 it discards all entries.
@@ -72,6 +78,7 @@ final class DeliveryRecordWriter implements Agent {
     this.recorders = recorders;
     this.registry = registry;
     this.clock = clock;
+    gaps = new DeliveryGapWriter(directory);
     segmentLength = Math.min(MAX_SEGMENT_LENGTH, maxTotalLength / MIN_SEGMENT_COUNT);
     nextWriteTimeNs = clock.nanoTime();
   }
@@ -82,6 +89,11 @@ final class DeliveryRecordWriter implements Agent {
     if (maxTotalLength > 0) {
       checkDirectory();
     }
+  }
+
+  /** Returns the number of entries that a full queue or a failed write has lost. Thread-safe. */
+  long getLostCount() {
+    return lostCount.get() + recorders.stream().mapToLong(DeliveryRecorder::getDroppedCount).sum();
   }
 
   /** Returns whether the last write, or the check of the directory, has failed. Thread-safe. */
@@ -116,21 +128,36 @@ final class DeliveryRecordWriter implements Agent {
       // A read stops where the ring wraps around.
       recorder.drainTo(this::appendEntry);
       recorder.drainTo(this::appendEntry);
+      gaps.addLoss(recorder.takeGap());
     }
     List<Firm> firms = takeFirms();
-    if (pendingLength == 0 || maxTotalLength == 0) {
-      if (isFailing) {
-        checkDirectory();
-      }
+    if (maxTotalLength == 0) {
       return;
     }
+    if (pendingLength > 0) {
+      writePending(firms);
+    } else if (isFailing) {
+      checkDirectory();
+    }
+    try {
+      if (isFailing) {
+        gaps.storeGap();
+      } else {
+        gaps.finishGap();
+      }
+    } catch (IOException | UncheckedIOException e) {
+      reportFailure(e);
+    }
+  }
+
+  private void writePending(List<Firm> firms) {
+    int entriesLength = pendingLength;
     try {
       if (segment == null || segment.position() >= segmentLength) {
         closeSegment();
         segment = createSegment();
         FileDisk.syncDirectory(directory);
       }
-      int entriesLength = pendingLength;
       appendNewNames(firms);
       int namesLength = pendingLength - entriesLength;
       var checksum = new CRC32C();
@@ -148,6 +175,18 @@ final class DeliveryRecordWriter implements Agent {
       isFailing = false;
     } catch (IOException | UncheckedIOException e) {
       reportFailure(e);
+      recordLoss(entriesLength);
+    }
+  }
+
+  private void recordLoss(int entriesLength) {
+    for (int offset = 0; offset < entriesLength; lostCount.incrementAndGet()) {
+      int length = pending.getInt(offset, ByteOrder.LITTLE_ENDIAN);
+      DeliveryRecordReader.decodeEntry(
+          new UnsafeBuffer(pending.byteArray(), offset + Integer.BYTES, length),
+          new Int2ObjectHashMap<>(),
+          it -> gaps.addLoss(new DeliveryGap(it.firstBatchNumber(), it.lastBatchNumber())));
+      offset += Integer.BYTES + length;
     }
   }
 
@@ -218,6 +257,9 @@ final class DeliveryRecordWriter implements Agent {
       totalLength += length;
       if (length == 0 || totalLength > maxTotalLength) {
         Files.delete(existing);
+      }
+      if (length > 0 && totalLength > maxTotalLength) {
+        DeliveryGap.deleteGaps(directory, DeliveryRecordReader.getNumber(existing) - 1);
       }
     }
     return FileChannel.open(DeliveryRecordReader.getSegment(directory, number), CREATE_NEW, WRITE);

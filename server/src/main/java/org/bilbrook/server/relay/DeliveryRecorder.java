@@ -2,6 +2,7 @@ package org.bilbrook.server.relay;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.MessageHandler;
@@ -14,6 +15,7 @@ import org.bilbrook.protocol.sbe.delivery.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.delivery.ProgressEntryEncoder;
 import org.bilbrook.protocol.sbe.delivery.ReleaseEntryEncoder;
 import org.bilbrook.protocol.sbe.delivery.ReplayEntryEncoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes one thread's entries of the delivery record to the thread that writes them to disk. When
@@ -34,6 +36,7 @@ final class DeliveryRecorder {
   private final ProgressEntryEncoder progressEncoder = new ProgressEntryEncoder();
   private final ReplayEntryEncoder replayEncoder = new ReplayEntryEncoder();
   private final AtomicLong droppedCount = new AtomicLong();
+  private final AtomicReference<@Nullable DeliveryGap> gap = new AtomicReference<>();
   private ReleaseEntryEncoder.DeliveriesEncoder deliveries = startEntry(0, 0);
   private long batchNumber;
   private long releaseTimeNs;
@@ -42,6 +45,11 @@ final class DeliveryRecorder {
   /** Returns the number of entries that were lost to a full queue. Thread-safe. */
   long getDroppedCount() {
     return droppedCount.get();
+  }
+
+  /** Returns the batches of the entries that were dropped since the last call. Thread-safe. */
+  @Nullable DeliveryGap takeGap() {
+    return gap.getAndSet(null);
   }
 
   /** Passes the queued entries to {@code handler}. Called by the writing thread only. */
@@ -72,7 +80,7 @@ final class DeliveryRecorder {
   void finishBatch() {
     deliveries.resetCountToIndex();
     deliveryCount = 0;
-    publishEntry(releaseEncoder);
+    publishEntry(releaseEncoder, batchNumber, batchNumber);
   }
 
   void recordProgress(int firmId, long nextBatchNumber, long maxLagNs, long timeNs) {
@@ -82,7 +90,7 @@ final class DeliveryRecorder {
         .nextBatchNumber(nextBatchNumber)
         .maxLagNs(maxLagNs)
         .firmId(firmId);
-    publishEntry(progressEncoder);
+    publishEntry(progressEncoder, nextBatchNumber - 1, nextBatchNumber - 1);
   }
 
   void recordReplay(int firmId, long firstBatchNumber, long batchCount, long timeNs) {
@@ -92,7 +100,7 @@ final class DeliveryRecorder {
         .firstBatchNumber(firstBatchNumber)
         .batchCount(batchCount)
         .firmId(firmId);
-    publishEntry(replayEncoder);
+    publishEntry(replayEncoder, firstBatchNumber, firstBatchNumber + batchCount - 1);
   }
 
   private ReleaseEntryEncoder.DeliveriesEncoder startEntry(long number, long timeNs) {
@@ -103,9 +111,11 @@ final class DeliveryRecorder {
         .deliveriesCount(MAX_DELIVERY_COUNT_PER_ENTRY);
   }
 
-  private void publishEntry(MessageEncoderFlyweight encoder) {
+  private void publishEntry(
+      MessageEncoderFlyweight encoder, long firstBatchNumber, long lastBatchNumber) {
     if (!ring.write(encoder.sbeTemplateId(), encoder.buffer(), 0, encoder.limit())) {
       droppedCount.incrementAndGet();
+      gap.updateAndGet(new DeliveryGap(firstBatchNumber, lastBatchNumber)::mergeGap);
     }
   }
 }

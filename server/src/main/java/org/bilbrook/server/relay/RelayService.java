@@ -88,8 +88,8 @@ public final class RelayService {
         .getMetrics()
         .addCounter(
             "relay_dropped_record_entries",
-            "Entries of the delivery record that were lost to a slow disk",
-            () -> recorders.stream().mapToLong(DeliveryRecorder::getDroppedCount).sum());
+            "Entries of the delivery record that were lost to a slow or failing disk",
+            writer::getLostCount);
   }
 
   private static void addGauges(NodeMetrics metrics, RelayWorker worker, String... labels) {

@@ -219,6 +219,49 @@ class DeliveryRecordTest {
   }
 
   @Test
+  void marksBatchesOfFailedWritesUntilTheirSegmentIsDeleted() throws IOException {
+    Path obstacle = Files.createFile(directory.resolve("relay"));
+    directory = DeliveryRecordReader.getDirectory(obstacle);
+    var recorder = new DeliveryRecorder();
+    var nowNs = new AtomicLong();
+    var writer =
+        new DeliveryRecordWriter(directory, 4000, List.of(recorder), () -> registry, nowNs::get);
+
+    for (int batchNumber = 1; batchNumber <= 500; batchNumber++) {
+      if (batchNumber == 4) {
+        Files.delete(obstacle);
+      } else if (batchNumber == 10) {
+        assertEquals(List.of(new DeliveryGap(1, 3)), DeliveryGap.listGaps(directory));
+        assertEquals(4, readEvents().getFirst().firstBatchNumber());
+      }
+      recorder.recordReplay(7, batchNumber, 1, 0);
+      nowNs.addAndGet(SimulatedTree.SECOND_NS);
+      writer.doWork();
+    }
+    writer.onClose();
+
+    assertEquals(3, writer.getLostCount());
+    assertEquals(List.of(), DeliveryGap.listGaps(directory));
+  }
+
+  @Test
+  void marksBatchesThatFullQueueHasDropped() throws IOException {
+    var recorder = new DeliveryRecorder();
+    var writer =
+        new DeliveryRecordWriter(directory, 1 << 30, List.of(recorder), () -> registry, () -> 0);
+    long batchNumber = 0;
+    while (recorder.getDroppedCount() < 5) {
+      recorder.recordReplay(7, ++batchNumber, 1, 0);
+    }
+
+    writer.onClose();
+
+    assertEquals(batchNumber - 5, readEvents().getLast().lastBatchNumber());
+    assertEquals(
+        List.of(new DeliveryGap(batchNumber - 4, batchNumber)), DeliveryGap.listGaps(directory));
+  }
+
+  @Test
   void syncsEachWriteAndNewSegmentName(@TempDir Path temporaryDirectory) throws IOException {
     var recorder = new DeliveryRecorder();
     var writer =
