@@ -2,6 +2,7 @@ package org.bilbrook.log.archive;
 
 import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
+import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.protocol.EntryView;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,7 @@ public final class BatchArchive implements AutoCloseable {
   /** Returns the newest committed batch, or null if none is retained. */
   public @Nullable EntryView readLastBatch() {
     // A search for an unreachable number ends on the last entry, which has the next batch number.
-    long lastEntryIndex = findIndex(EntryView::getNextBatchNumber, Long.MAX_VALUE) - 1;
+    long lastEntryIndex = findBatchIndex(Long.MAX_VALUE) - 1;
     return readEntry(lastEntryIndex) ? readBatch(entry.getNextBatchNumber() - 1) : null;
   }
 
@@ -68,16 +69,15 @@ public final class BatchArchive implements AutoCloseable {
   public @Nullable EntryView readBatch(long batchNumber) {
     int slot = getHintSlot(batchNumber);
     long index =
-        hintBatchNumbers[slot] == batchNumber
-            ? hintIndexes[slot]
-            : findIndex(EntryView::getNextBatchNumber, batchNumber);
+        hintBatchNumbers[slot] == batchNumber ? hintIndexes[slot] : findBatchIndex(batchNumber);
     EntryView found = readBatchFrom(index);
     return found != null && found.getBatchNumber() == batchNumber ? found : null;
   }
 
   /** Returns the batch that holds {@code sequence}, or null if none is committed and retained. */
   public @Nullable EntryView readBatchWithSequence(long sequence) {
-    EntryView found = readBatchFrom(findIndex(EntryView::getNextSequence, sequence));
+    EntryView found =
+        readBatchFrom(findIndex(EntryView::getFirstSequence, EntryView::getNextSequence, sequence));
     // The log can grow during the search, so the batch after its former end may precede sequence.
     return found != null
             && found.getFirstSequence() <= sequence
@@ -91,19 +91,27 @@ public final class BatchArchive implements AutoCloseable {
     reader.close();
   }
 
+  private long findBatchIndex(long batchNumber) {
+    return findIndex(EntryView::getBatchNumber, EntryView::getNextBatchNumber, batchNumber);
+  }
+
   /**
-   * Returns the index that follows the last entry whose {@code nextNumber} is at most {@code
-   * number}. That function never decreases along the log.
+   * Returns the index from which the next batch is the first whose {@code nextNumber} exceeds
+   * {@code number}. That function never decreases along the log, and equals the next entry's {@code
+   * firstNumber}. The search passes damaged segments, unless the result is in one.
    */
-  private long findIndex(ToLongFunction<EntryView> nextNumber, long number) {
+  private long findIndex(
+      ToLongFunction<EntryView> firstNumber, ToLongFunction<EntryView> nextNumber, long number) {
     long low = reader.getFirstIndex();
     long high = reader.getLastIndex() + 1;
     while (low < high) {
       long middle = (low + high) >>> 1;
-      if (readEntry(middle) && nextNumber.applyAsLong(entry) <= number) {
+      if (!readIntactEntry(middle) || firstNumber.applyAsLong(entry) > number) {
+        high = middle;
+      } else if (nextNumber.applyAsLong(entry) <= number) {
         low = reader.getEntryIndex() + 1;
       } else {
-        high = middle;
+        return reader.getEntryIndex();
       }
     }
     return low;
@@ -138,7 +146,7 @@ public final class BatchArchive implements AutoCloseable {
     for (long distance = MAX_SCAN_DISTANCE;
         distance >= MAX_SCAN_DISTANCE;
         distance = hasUpperBound ? distance / 2 : distance * 2) {
-      if (readEntry(index + distance) && entry.getNextBatchNumber() <= batchNumber) {
+      if (readIntactEntry(index + distance) && entry.getNextBatchNumber() <= batchNumber) {
         index = reader.getEntryIndex() + 1;
       } else {
         hasUpperBound = true;
@@ -155,6 +163,20 @@ public final class BatchArchive implements AutoCloseable {
 
   private static int getHintSlot(long batchNumber) {
     return (int) (batchNumber & (HINT_COUNT - 1));
+  }
+
+  /** Like {@link #readEntry}, but continues after each damaged segment. */
+  private boolean readIntactEntry(long firstIndex) {
+    for (long index = firstIndex; ; ) {
+      try {
+        return readEntry(index);
+      } catch (CorruptLogException e) {
+        if (e.getResumeIndex() > reader.getLastIndex()) {
+          throw e;
+        }
+        index = e.getResumeIndex();
+      }
+    }
   }
 
   private boolean readEntry(long index) {

@@ -211,6 +211,7 @@ public final class SegmentReader implements LogReader {
     range.reportDamage(segmentNumber);
     String name = LogFiles.getSegmentName(segmentNumber);
     return new CorruptLogException(
-        name + " in " + disk + " " + problem + " at log position " + position);
+        name + " in " + disk + " " + problem + " at log position " + position,
+        (segmentNumber + 1) * segmentLength);
   }
 }

@@ -2,11 +2,14 @@ package org.bilbrook.log.archive;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.BatchWriter;
@@ -18,6 +21,7 @@ class BatchArchiveTest {
   private static final int ENTRY_DISTANCE = 4096;
   private static final long HALT_ENTRY_COUNT = 100_000_000;
   private static final int MAX_READ_COUNT = 200;
+  private static final int DAMAGED_ENTRY_COUNT = 10;
 
   @Test
   void findsBatchAfterHaltOfAnyLength() {
@@ -56,12 +60,35 @@ class BatchArchiveTest {
     assertEquals(1, log.readCount);
   }
 
+  @Test
+  void findsEveryBatchOutsideDamagedRange() {
+    long[] ordinals = LongStream.range(0, 60).toArray();
+    for (int firstOrdinal = 0; firstOrdinal < 50; firstOrdinal += 10) {
+      for (int ordinal = 0; ordinal < ordinals.length; ordinal++) {
+        var log = new SparseLog(ordinals.length, ordinals);
+        log.damagedOrdinal = firstOrdinal;
+        var archive = new BatchArchive(log);
+        int batchNumber = ordinal + 1;
+
+        if (ordinal >= firstOrdinal && ordinal < firstOrdinal + DAMAGED_ENTRY_COUNT) {
+          assertThrows(CorruptLogException.class, () -> archive.readBatch(batchNumber));
+        } else {
+          assertEquals(batchNumber, archive.readBatch(batchNumber).getBatchNumber());
+        }
+        assertEquals(ordinals.length, archive.readLastBatch().getBatchNumber());
+      }
+    }
+  }
+
   /** Generates its entries, and fails after {@link #MAX_READ_COUNT} reads. */
   private static final class SparseLog implements LogReader {
     private final long entryCount;
     private final long[] batchOrdinals;
     private long ordinal;
     int readCount;
+
+    /** The first of {@link #DAMAGED_ENTRY_COUNT} damaged entries. */
+    long damagedOrdinal = Long.MAX_VALUE;
 
     SparseLog(long entryCount, long... batchOrdinals) {
       this.entryCount = entryCount;
@@ -82,6 +109,10 @@ class BatchArchiveTest {
     public boolean readEntry(long index) {
       assertTrue(++readCount <= MAX_READ_COUNT, "readCount exceeds " + MAX_READ_COUNT);
       ordinal = Math.ceilDiv(index, ENTRY_DISTANCE);
+      if (ordinal >= damagedOrdinal && ordinal - damagedOrdinal < DAMAGED_ENTRY_COUNT) {
+        throw new CorruptLogException(
+            "ordinal " + ordinal, (damagedOrdinal + DAMAGED_ENTRY_COUNT) * ENTRY_DISTANCE);
+      }
       return ordinal < entryCount;
     }
 
