@@ -71,9 +71,11 @@ final class GatewayLimits {
 
   /**
    * Charges the orders that the gateway sent elsewhere, so that moving does not raise its limit.
+   *
+   * @param hasReport whether {@link #limitBurst} follows, which counts only those that took a token
    */
-  void startSession(long nextGatewaySequence, long nowNs) {
-    orders.refillTokens(Math.max(0, nextGatewaySequence - endSequence), nowNs);
+  void startSession(long nextGatewaySequence, boolean hasReport, long nowNs) {
+    orders.refillTokens(hasReport ? 0 : Math.max(0, nextGatewaySequence - endSequence), nowNs);
     reportDueTimeNs = nowNs;
   }
 
@@ -114,20 +116,20 @@ final class GatewayLimits {
     endSequence = nextGatewaySequence;
   }
 
-  /**
-   * Returns how many of {@code orderCount} orders the rate limit admits. The first {@code
-   * expiredCount} take no token, because they are refused anyway.
-   */
-  int admitOrders(int orderCount, int expiredCount, long nowNs) {
-    int admittedCount =
-        hasOrderLimit()
-            ? (int) orders.takeTokens(orderCount - expiredCount, nowNs)
-            : orderCount - expiredCount;
-    if (admittedCount < orderCount) {
+  /** Returns how many orders the rate limit admits at {@code nowNs}. */
+  long getOrderTokenCount(long nowNs) {
+    return hasOrderLimit() ? (long) orders.getTokens(nowNs) : Long.MAX_VALUE;
+  }
+
+  /** Takes {@code tokenCount} tokens for a frame of {@code orderCount} orders. */
+  void chargeFrame(int orderCount, int tokenCount, long nowNs) {
+    if (hasOrderLimit()) {
+      orders.refillTokens(tokenCount, nowNs);
+    }
+    if (tokenCount < orderCount) {
       // Refused orders take sequence numbers, which the last report would charge to the burst.
       reportDueTimeNs = nowNs;
     }
-    return expiredCount + admittedCount;
   }
 
   long getMaxOrdersPerSecond() {

@@ -71,6 +71,12 @@ final class LoadShedder {
     return session.load.admitBytes(length, byteLimit, exemptBacklogBytes);
   }
 
+  /** Counts {@code length} further bytes that an admitted frame has added to the backlog. */
+  void chargeBytes(GatewaySession session, int length) {
+    session.load.recordDemand(length);
+    session.load.chargeBytes(length, exemptBacklogBytes);
+  }
+
   /** Returns whether {@code session} offers more than an overload leaves it. */
   boolean isAboveFairRate(GatewaySession session) {
     return session.load.getDemandBytesPerNs() > fairBytesPerNs;

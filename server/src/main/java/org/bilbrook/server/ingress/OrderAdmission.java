@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * A frame whose orders are all in their window, which is the normal case, is copied as one run.
  */
 final class OrderAdmission {
-  /** Bounds the work that one frame of alternating late and timely orders causes the leader. */
-  private static final int MAX_RUNS_PER_FRAME = 32;
 
   private final UnsafeBuffer flooredRecords =
       new UnsafeBuffer(new byte[GatewayMessages.MAX_FRAME_LENGTH]);
@@ -119,9 +117,8 @@ final class OrderAdmission {
     }
     latestTimeNs = marketTimeNs + maxWindowNs;
     backlogStartNs = session.backlogStartNs;
-    int permittedCount =
-        session.limits.admitOrders(frame.orderCount, countExpiredOrders(frame), nowNs);
-    if (permittedCount == frame.orderCount
+    long tokenCount = session.limits.getOrderTokenCount(nowNs);
+    if (tokenCount >= frame.orderCount
         && !isLimitedToCancels
         && findRefusalReason(frame.minTimeOffsetNs) == null
         && findRefusalReason(frame.maxTimeOffsetNs) == null) {
@@ -133,10 +130,11 @@ final class OrderAdmission {
           frame.recordsLength,
           frame.minTimeOffsetNs,
           frame.maxTimeOffsetNs);
-      return;
+      session.limits.chargeFrame(frame.orderCount, frame.orderCount, nowNs);
+    } else {
+      session.limits.chargeFrame(
+          frame.orderCount, splitIntoRuns(session, frame, tokenCount), nowNs);
     }
-    splitIntoRuns(session, frame, permittedCount);
-    refuseOrders(session, frame.orderCount - permittedCount, RefusalReason.RATE_LIMITED);
   }
 
   /**
@@ -221,53 +219,56 @@ final class OrderAdmission {
     return timeNs > latestTimeNs ? RefusalReason.CLOCK_OUT_OF_RANGE : null;
   }
 
-  /** Returns the number of leading orders that are too old, as at the start of a backlog. */
-  private int countExpiredOrders(Frame frame) {
-    int count = 0;
-    int position = frame.recordsOffset;
-    while (count < frame.orderCount
-        && baseTimeNs + OrderRecord.getTimeOffsetNs(frame.buffer, position) < earliestTimeNs) {
-      position += OrderRecord.getRecordLength(frame.buffer, position);
-      count++;
-    }
-    return count;
-  }
-
-  /** Decides the first {@code orderCount} orders one by one, and groups equal decisions. */
-  private void splitIntoRuns(GatewaySession session, Frame frame, int orderCount) {
+  /**
+   * Decides the orders one by one, groups equal decisions, and returns how many of {@code
+   * tokenCount} tokens of the rate limit they took. An accepted order takes one. So does a run that
+   * is refused for its stamps directly after another refused run, which bounds the leader's work.
+   */
+  private int splitIntoRuns(GatewaySession session, Frame frame, long tokenCount) {
     DirectBuffer buffer = frame.buffer;
     int position = frame.recordsOffset;
     int index = 0;
-    for (int runCount = 0; index < orderCount && runCount < MAX_RUNS_PER_FRAME; runCount++) {
+    int takenCount = 0;
+    boolean isAfterRefusal = false;
+    while (index < frame.orderCount) {
+      RefusalReason reason = findRefusalReason(buffer, position);
+      boolean needsToken = reason == null || (isAfterRefusal && reason != RefusalReason.SUSPENDED);
+      if (needsToken && takenCount == tokenCount) {
+        break;
+      }
       int runOffset = position;
       int firstIndex = index;
-      int minOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
-      int maxOffsetNs = minOffsetNs;
-      RefusalReason reason = findRefusalReason(buffer, position);
-      for (; index < orderCount; index++) {
+      long endIndex =
+          reason == null
+              ? index + Math.min(frame.orderCount - index, tokenCount - takenCount)
+              : frame.orderCount;
+      int minOffsetNs = Integer.MAX_VALUE;
+      int maxOffsetNs = Integer.MIN_VALUE;
+      for (; index < endIndex && findRefusalReason(buffer, position) == reason; index++) {
         int timeOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
-        if (findRefusalReason(buffer, position) != reason) {
-          break;
-        }
         minOffsetNs = Math.min(minOffsetNs, timeOffsetNs);
         maxOffsetNs = Math.max(maxOffsetNs, timeOffsetNs);
         position += OrderRecord.getRecordLength(buffer, position);
       }
       int count = index - firstIndex;
       if (reason == null) {
+        takenCount += count;
         acceptOrders(
             session, frame, count, runOffset, position - runOffset, minOffsetNs, maxOffsetNs);
       } else {
+        takenCount += needsToken ? 1 : 0;
         if (reason == RefusalReason.WINDOW_CLOSED && session.hasWatermark) {
           session.estimator.observeRefusedOrder(frame.baseStampNs + maxOffsetNs);
         }
         refuseOrders(session, count, reason);
       }
+      isAfterRefusal = reason != null;
+      if (firstIndex > 0) {
+        shedder.chargeBytes(session, FragmentWriter.RUN_HEADER_LENGTH);
+      }
     }
-    refuseOrders(
-        session,
-        orderCount - index,
-        isLimitedToCancels ? RefusalReason.SUSPENDED : RefusalReason.WINDOW_CLOSED);
+    refuseOrders(session, frame.orderCount - index, RefusalReason.RATE_LIMITED);
+    return takenCount;
   }
 
   private void acceptOrders(

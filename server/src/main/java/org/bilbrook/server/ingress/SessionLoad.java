@@ -27,15 +27,17 @@ final class SessionLoad {
    * exemptBacklogBytes}, and returns whether they do.
    */
   boolean admitBytes(int length, long byteLimit, long exemptBacklogBytes) {
-    if (backlogBytes + length > exemptBacklogBytes) {
-      if (chargedBytes >= byteLimit) {
-        return false;
-      }
-      // A frame can hold several periods' orders, so its excess is charged to the following ones.
-      chargedBytes += length;
+    if (backlogBytes + length > exemptBacklogBytes && chargedBytes >= byteLimit) {
+      return false;
     }
-    backlogBytes += length;
+    chargeBytes(length, exemptBacklogBytes);
     return true;
+  }
+
+  /** A frame can hold several periods' orders, so its excess is charged to the following ones. */
+  void chargeBytes(int length, long exemptBacklogBytes) {
+    backlogBytes += length;
+    chargedBytes += backlogBytes > exemptBacklogBytes ? length : 0;
   }
 
   double getDemandBytesPerNs() {

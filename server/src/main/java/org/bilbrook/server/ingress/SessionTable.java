@@ -208,8 +208,9 @@ final class SessionTable {
     session.isEstablished = true;
     session.nextGatewaySequence = message.nextGatewaySequence();
     session.logonGatewaySequence = session.nextGatewaySequence;
-    session.limits.startSession(session.nextGatewaySequence, nowNs);
-    if (message.allowanceTimeNs() != 0) {
+    boolean hasAllowance = message.allowanceTimeNs() != 0;
+    session.limits.startSession(session.nextGatewaySequence, hasAllowance, nowNs);
+    if (hasAllowance) {
       session.limits.limitBurst(
           message.allowanceSequenceLimit() - session.nextGatewaySequence,
           config.marketClock().toMarketTimeNs(nowNs) - message.allowanceTimeNs());

@@ -14,6 +14,7 @@ import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.node.admin.FirmAccess;
 import org.bilbrook.server.node.admin.FirmLimits;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -129,6 +130,16 @@ final class OrderEntryFixture {
 
   void updateFirm(int id, long maxOrdersPerSecond, boolean isRevoked) {
     firms.set(id, createFirm(id, maxOrdersPerSecond, isRevoked));
+    registry = new FirmRegistry(registry.getVersion() + 1, firms);
+  }
+
+  void suspendExceptCancels(int id) {
+    Firm firm = firms.get(id);
+    var access = new FirmAccess(firm.access().tokenHash(), "", 0, "", true, true, false);
+    firms.set(
+        id,
+        new Firm(
+            id, firm.name(), firm.roles(), firm.gatewayIds(), firm.zone(), firm.limits(), access));
     registry = new FirmRegistry(registry.getVersion() + 1, firms);
   }
 

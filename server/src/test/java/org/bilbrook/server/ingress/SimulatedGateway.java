@@ -79,6 +79,11 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
     return result;
   }
 
+  long submitCancelOnly() {
+    payload.putLong(0, client.getNextGatewaySequence());
+    return client.submitCancelOnly(getTimeNs(), payload, 0, payloadLength);
+  }
+
   boolean isLoggedOn() {
     return client.getState() == GatewayState.LOGGED_ON;
   }
