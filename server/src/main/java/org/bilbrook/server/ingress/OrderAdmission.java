@@ -162,6 +162,17 @@ final class OrderAdmission {
     startRun(session, 0).addSwitch(marketClock.toMarketTimeNs(timeNs));
   }
 
+  /**
+   * Appends an empty run at the session's first order. The orders below it were only queued at the
+   * logon. A leader that lacks them finds the gap and closes the session, so the gateway resends.
+   */
+  void reportLogonSequence(GatewaySession session, long timeNs) {
+    fragments
+        .prepareWriter(timeNs)
+        .startRun(session.gatewayId, session.sessionId, session.logonGatewaySequence, 0)
+        .addRefusals(0, RefusalReason.OVERLOADED);
+  }
+
   /** Tells the leader that a session, which the log may have, has no connection any more. */
   void reportDisconnect(int gatewayId, long sessionId, long timeNs) {
     fragments.prepareWriter(timeNs).startRun(gatewayId, sessionId, 0, 0).addDisconnect();

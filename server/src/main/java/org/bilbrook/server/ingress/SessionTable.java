@@ -277,6 +277,9 @@ final class SessionTable {
         closeSession(session, CloseReason.EVICTED, nowNs);
       } else {
         session.reportedConfirmationSequence = 0;
+        if (!session.canSkip && session.nextOutcomeSequence < session.logonGatewaySequence) {
+          admission.reportLogonSequence(session, nowNs);
+        }
         if (session.handover.isResending()) {
           // A new leader learns from the repeated logon that it must hold its horizon.
           requestLogon(session, nowNs);

@@ -81,6 +81,10 @@ final class FeedChecker {
     return SimulatedHost.EPOCH_NS + trueClock.getAsLong();
   }
 
+  List<byte[]> getCommittedBatches() {
+    return committedBatches;
+  }
+
   /** Returns a hash of all committed batches. */
   int computeFeedHash() {
     return committedBatches.stream().map(Arrays::hashCode).toList().hashCode();

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.bilbrook.server.setup.LocalTopology;
@@ -60,13 +61,25 @@ class SystemSimulationTest {
     }
   }
 
+  @Test
+  void keepsPromisesToIdleAndClosingGateways() {
+    assertSeedsPass(
+        Math.ceilDiv(SEED_COUNT, 8),
+        seed -> new SessionRun(seed, selectTemplate(seed)).runSimulation());
+  }
+
   private static void assertSeedsPass(long seedCount, boolean hasDefaultSettings) {
+    assertSeedsPass(seedCount, seed -> describeFailure(seed, hasDefaultSettings));
+  }
+
+  /** {@code run} returns an empty string if its seed passes. */
+  private static void assertSeedsPass(long seedCount, LongFunction<String> run) {
     List<String> failures =
         LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
             .boxed()
             .gather(
                 Gatherers.mapConcurrent(
-                    MAX_CONCURRENT_SEEDS, seed -> describeFailure(seed, hasDefaultSettings)))
+                    MAX_CONCURRENT_SEEDS, seed -> prependReplayOptions(seed, run.apply(seed))))
             .filter(failure -> !failure.isEmpty())
             .toList();
     assertTrue(
@@ -103,18 +116,23 @@ class SystemSimulationTest {
   }
 
   private static SystemRun.Result runSeed(long seed, PlantedBug bug, boolean hasDefaultSettings) {
-    return new SystemRun(
-            seed, templates.get(Math.floorMod(seed, templates.size())), bug, hasDefaultSettings)
-        .runSimulation();
+    return new SystemRun(seed, selectTemplate(seed), bug, hasDefaultSettings).runSimulation();
+  }
+
+  private static ClusterTemplate selectTemplate(long seed) {
+    return templates.get(Math.floorMod(seed, templates.size()));
+  }
+
+  private static String prependReplayOptions(long seed, String failure) {
+    return failure.isEmpty()
+        ? ""
+        : "-Dsimulation.firstSeed=%d -Dsimulation.seedCount=1: %s".formatted(seed, failure);
   }
 
   /** Returns an empty string if the seed passes. */
   private static String describeFailure(long seed, boolean hasDefaultSettings) {
     SystemRun.Result result = runSeed(seed, PlantedBug.NONE, hasDefaultSettings);
     List<Violation> violations = result.violations();
-    return violations.isEmpty()
-        ? ""
-        : "-Dsimulation.firstSeed=%d -Dsimulation.seedCount=1: %s%n%s"
-            .formatted(seed, violations.getFirst(), result.report());
+    return violations.isEmpty() ? "" : violations.getFirst() + "\n" + result.report();
   }
 }

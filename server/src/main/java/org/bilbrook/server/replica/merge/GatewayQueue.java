@@ -80,9 +80,11 @@ final class GatewayQueue {
     return firstRun != null && firstRun.refusalReason != null;
   }
 
+  /** Ignores the part of a confirmation that covers orders without an outcome. */
   void confirmOutcomes(long gatewaySequence) {
-    confirmedSequence = Math.max(confirmedSequence, gatewaySequence);
-    maxConfirmedSequence = Math.max(maxConfirmedSequence, gatewaySequence);
+    confirmedSequence =
+        Math.max(confirmedSequence, Math.min(gatewaySequence, nextOutcomeSequence - 1));
+    maxConfirmedSequence = Math.max(maxConfirmedSequence, confirmedSequence);
   }
 
   void clearConfirmation() {

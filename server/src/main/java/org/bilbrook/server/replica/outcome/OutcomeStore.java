@@ -50,8 +50,7 @@ public final class OutcomeStore {
       int gatewayId = block.wrap(buffer, next).checkLength(offset + length).getGatewayId();
       quota.addBlock(block);
       nextSequences[gatewayId] = block.getNextGatewaySequence();
-      confirmedSequences[gatewayId] =
-          Math.max(confirmedSequences[gatewayId], block.getConfirmedGatewaySequence());
+      recordConfirmation(gatewayId, block.getConfirmedGatewaySequence());
     }
     addSection(gateBatchNumber, buffer, sectionOffset, offset + length - sectionOffset);
   }
@@ -61,9 +60,14 @@ public final class OutcomeStore {
     quota.applyRegistry(registry);
   }
 
-  /** Applies a confirmation that no block carries. The gateway's last block stays. */
+  /** Applies a confirmation that no block carries. */
   public void confirmOutcomes(int gatewayId, long confirmedSequence) {
     quota.releaseBlocks(gatewayId, confirmedSequence);
+    recordConfirmation(gatewayId, confirmedSequence);
+  }
+
+  /** The gateway's last block stays unconfirmed; see {@link #forEachUnconfirmed}. */
+  private void recordConfirmation(int gatewayId, long confirmedSequence) {
     confirmedSequences[gatewayId] =
         Math.max(
             confirmedSequences[gatewayId],

@@ -44,6 +44,7 @@ final class OrderStreams {
   private final LeaderSessions sessions;
   private final OrderMerger merger;
   private final OutcomeDispatcher dispatcher;
+  private final OutageTimes outages;
   private final Consumer<Runnable> releaseActions;
   private long bufferedLength;
   private boolean isHalted;
@@ -52,7 +53,9 @@ final class OrderStreams {
       LeaderSessions sessions,
       OrderMerger merger,
       OutcomeDispatcher dispatcher,
+      OutageTimes outages,
       Consumer<Runnable> releaseActions) {
+    this.outages = outages;
     this.sessions = sessions;
     this.merger = merger;
     this.dispatcher = dispatcher;
@@ -312,6 +315,7 @@ final class OrderStreams {
           source.sourceId,
           header.firstGatewaySequence(),
           merger.getNextInputSequence(gatewayId));
+      outages.recordLostOrders(gatewayId);
       closeSession(gatewayId, CloseReason.EVICTED);
     }
   }

@@ -18,12 +18,14 @@ final class OutageTimes {
   private final Long2LongHashMap stallStartTimesNs = new Long2LongHashMap(Long.MAX_VALUE);
 
   private final OrderMerger merger;
+  private final long inheritedHorizonNs;
 
   /** The latest horizon of an earlier leader that a source has seen. An idle leader logs none. */
   private long observedHorizonNs;
 
   OutageTimes(OrderMerger merger) {
     this.merger = merger;
+    inheritedHorizonNs = merger.getHorizonNs();
   }
 
   void recordObservedHorizon(long horizonNs) {
@@ -48,6 +50,11 @@ final class OutageTimes {
 
   void recordEviction(int gatewayId, long horizonNs) {
     evictionTimesNs.put(gatewayId, horizonNs);
+  }
+
+  /** Records the eviction of a gateway with orders that only an earlier leader had queued. */
+  void recordLostOrders(int gatewayId) {
+    recordEviction(gatewayId, inheritedHorizonNs);
   }
 
   /** Passes each evicted gateway that has not logged on again to {@code consumer}. */

@@ -122,6 +122,9 @@ final class SourceLiveness {
       if (sessions.getSession(id).endState() == Session.EndState.CONNECTED) {
         LOG.warn("Closing the session of gateway {}: its lease expired at a silent worker", id);
         evictSession(id);
+      } else {
+        // The worker of a disconnected session can still retain orders that this leader lacks.
+        streams.closeSession(id, CloseReason.EVICTED);
       }
     }
   }

@@ -78,8 +78,8 @@ public final class SourceManager {
     this.sessions = sessions;
     this.merger = merger;
     this.dispatcher = dispatcher;
-    streams = new OrderStreams(sessions, merger, dispatcher, releaseActions);
     outages = new OutageTimes(merger);
+    streams = new OrderStreams(sessions, merger, dispatcher, outages, releaseActions);
     logons =
         new LogonProcessor(
             sessions,

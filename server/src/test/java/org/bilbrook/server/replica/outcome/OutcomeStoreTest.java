@@ -65,6 +65,16 @@ class OutcomeStoreTest {
     assertEquals(BLOCK_LENGTH, sumLengths(id -> id == 0));
   }
 
+  /** A leader of 0.4.0 can log such a block. */
+  @Test
+  void keepsLastBlockThatConfirmsItself() {
+    var buffer = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
+    int length = OutcomeBlock.writeRefusals(buffer, 0, 0, 1, 5, 5, RefusalReason.HALTED);
+    store.addOutcomes(1, buffer, 0, length);
+
+    assertEquals(length, sumLengths(id -> id == 0));
+  }
+
   @Test
   void neverLimitsGatewayWhoseConfirmationsLag() {
     var buffer = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
