@@ -84,7 +84,7 @@ class Gateway:
         self._on_missed_outcome = on_missed_outcome
         self._on_outcomes_expired = on_outcomes_expired
         callbacks = SessionCallbacks(
-            self._encode_logon,
+            self._start_logon,
             self._encode_standby,
             lambda: self._first_unsent_sequence,
             self._finish_session,
@@ -104,6 +104,10 @@ class Gateway:
         self._instance_id = secrets.randbits(63)
         self._outstanding: dict[int, tuple[Order, asyncio.Future[Outcome]]] = {}
         self._next_sequence = 0
+        # The number of this client's first order, or 0 before its first logon.
+        self._first_sequence = 0
+        # The first order that had no outcome when the latest logon was sent.
+        self._logon_outcome_sequence = 0
         self._confirmation = ConfirmationTracker(0, is_automatic=True)
         self._receiver = self._create_receiver(1)
         self._epoch = 0
@@ -147,7 +151,8 @@ class Gateway:
         self._error = self._callback_error = None
         # Each entry is a new client, which receives the unconfirmed outcomes of the previous one.
         self._instance_id = secrets.randbits(63)
-        self._next_sequence = self._epoch = 0
+        self._first_sequence = self._next_sequence = self._epoch = 0
+        self._link = None
         # An event belongs to the first event loop that waits for it.
         self._has_progress, self._has_unsent_orders = asyncio.Event(), asyncio.Event()
         self._task = asyncio.create_task(self._run_connector())
@@ -167,7 +172,8 @@ class Gateway:
     def submit(self, payload: bytes, *, is_cancel_only: bool = False) -> asyncio.Future[Outcome]:
         """Stamps and queues an order.
 
-        Raises asyncio.QueueFull while too many orders are outstanding or unconfirmed.
+        Raises ServiceError before the first logon, and asyncio.QueueFull while too many orders are
+        outstanding or unconfirmed.
         """
         if is_cancel_only and self._is_publisher:
             raise ValueError("a publisher's result cannot have is_cancel_only")
@@ -200,6 +206,8 @@ class Gateway:
     ) -> asyncio.Future[Outcome]:
         if self._error is not None:
             raise self._error
+        if not self._first_sequence:
+            raise ServiceError("the gateway has not logged on yet; await its entry first")
         if len(payload) > messages.MAX_PAYLOAD_LENGTH:
             raise ValueError(
                 f"payload has {len(payload)} bytes, above {messages.MAX_PAYLOAD_LENGTH}"
@@ -249,7 +257,7 @@ class Gateway:
                 async with asyncio.timeout(self._logon_timeout_s):
                     await self._has_progress.wait()
             except TimeoutError:
-                awaited = "outcome of an earlier client" if self._next_sequence else "logon"
+                awaited = "outcome of an earlier client" if self._first_sequence else "logon"
                 raise TimeoutError(
                     f"no {awaited} within {self._logon_timeout_s} s: {self._connector.last_failure}"
                 ) from None
@@ -258,9 +266,11 @@ class Gateway:
 
     def _is_ready(self) -> bool:
         """Returns whether earlier clients' outcomes are delivered, and no longer limit `submit`."""
-        return self._receiver.next_sequence == self._next_sequence and not (
-            self._has_reached_sequence_limit()
-            and self._confirmation.will_confirm(self._next_sequence - 1)
+        if self._link is None or self._receiver.next_sequence < self._first_sequence:
+            return False
+        return not (
+            self._first_sequence >= self._link.sequence_limit
+            and self._confirmation.will_confirm(self._first_sequence - 1)
         )
 
     def _has_reached_sequence_limit(self) -> bool:
@@ -289,7 +299,8 @@ class Gateway:
         token = self._credentials.token
         return messages.encode_lease_renewal(token, self._gateway_id, self._instance_id, number)
 
-    def _encode_logon(self) -> bytes:
+    def _start_logon(self) -> bytes:
+        self._logon_outcome_sequence = self._receiver.next_sequence
         return messages.encode_logon(
             self._credentials.firm,
             self._credentials.token,
@@ -335,13 +346,13 @@ class Gateway:
         self._sender = asyncio.create_task(self._send_frames(link))
 
     def _accept_logon(self, next_sequence: int, first_unconfirmed: int, epoch: int) -> None:
-        if self._next_sequence == 0:
+        if not self._first_sequence:
             first_sequence = self._outcomes_from or first_unconfirmed
             if first_sequence > next_sequence:
                 raise ServiceError(
                     f"outcomes_from is {first_sequence}, but the next order is {next_sequence}"
                 )
-            self._next_sequence = next_sequence
+            self._first_sequence = self._next_sequence = next_sequence
             self._confirmation = ConfirmationTracker(
                 first_sequence - 1, is_automatic=self._confirmation.is_automatic
             )
@@ -352,12 +363,15 @@ class Gateway:
             raise ServiceError(
                 f"the log was restored: its epoch is {epoch}, expected {self._epoch}"
             )
-        elif not self._receiver.next_sequence <= next_sequence <= self._next_sequence:
+        elif not self._logon_outcome_sequence <= next_sequence <= self._next_sequence:
             raise ServiceError(
                 f"the service expects order {next_sequence}, but the orders below"
                 f" {self._receiver.next_sequence} have outcomes and the next is"
                 f" {self._next_sequence}"
             )
+        elif next_sequence < self._receiver.next_sequence:
+            # Only a previous session that the leader has reinstated can have delivered those.
+            raise ConnectionError(f"outcomes have overtaken the acceptance at {next_sequence}")
 
     def _end_session(self) -> None:
         if self._sender:

@@ -56,8 +56,9 @@ class IngressLink:
         self.is_silent = False
         # Whether the connection has a session or a pending logon.
         self.has_logon = False
-        # The messages of an abandoned session may still precede StandbyAccepted.
-        self.is_leaving_session = False
+        # The abandoned logons whose SessionClosed has not arrived. An ingress ends each logon with
+        # exactly one, so every message up to it belongs to that logon or an earlier request.
+        self.abandoned_logon_count = 0
 
     def record_status(self, status: Message) -> None:
         market_time_ns, interval_ns, _, timeout_ms, self.clock_status, self.unreceived_sequence = (
@@ -81,7 +82,7 @@ class IngressLink:
 class SessionCallbacks(NamedTuple):
     """The requests and events of the sessions. An exception from one ends the connector."""
 
-    encode_logon: Callable[[], bytes]
+    start_logon: Callable[[], bytes]
     encode_standby: Callable[[bool], bytes]
     get_unsent_sequence: Callable[[], int]
     finish_session: Callable[[Message], None]
@@ -206,9 +207,9 @@ class IngressConnector:
         if link.is_silent:
             link.is_silent = False
             self._report_status(link)
-        if link.is_leaving_session and message.template_id != messages.STANDBY_ACCEPTED:
+        if link.abandoned_logon_count:
+            link.abandoned_logon_count -= message.template_id == messages.SESSION_CLOSED
             return
-        link.is_leaving_session = False
         has_session = self._has_session and link is self._active
         match message.template_id:
             case messages.STATUS:
@@ -281,11 +282,11 @@ class IngressConnector:
     def _send_logon(self, link: IngressLink) -> None:
         self._logon_time_s = time.monotonic()
         link.has_logon, link.silence_timeout_s = True, self._reply_timeout_s
-        link.connection.send(self._callbacks.encode_logon())
+        link.connection.send(self._callbacks.start_logon())
 
     def _send_standby(self, link: IngressLink) -> None:
         """Also ends the session or logon of `link`."""
-        link.is_leaving_session = link.has_logon
+        link.abandoned_logon_count += link.has_logon
         link.has_logon, link.silence_timeout_s = False, self._reply_timeout_s
         is_preferred = self._selector.is_preferred(link.endpoint)
         link.connection.send(self._callbacks.encode_standby(is_preferred))

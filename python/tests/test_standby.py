@@ -26,6 +26,7 @@ class ScriptedConnection:
     def __init__(self, requests: asyncio.Queue[Message] | None = None) -> None:
         self.is_closed = asyncio.Event()
         self._has_had_session = False
+        self._is_session_open = False
         self._is_authenticated = False
         self.report_silence: Callable[[], None]
         self._requests = requests or asyncio.Queue[Message]()
@@ -59,6 +60,7 @@ class ScriptedConnection:
         self.send_reply(messages.SERVER_STATUS, block)
 
     def send_disconnect(self, code: int, template_id: int = messages.DISCONNECT) -> None:
+        self._is_session_open = False
         self.send_reply(template_id, bytes([code]), encode_text(f"code {code}"))
 
     def send_acknowledgement(self, gateway_sequence: int, sequence: int) -> None:
@@ -90,12 +92,14 @@ class ScriptedConnection:
             "qqH?"
         )
         self.send_reply(messages.LOGON_ACCEPTED, struct.pack("<qqq22x", 1, 1, 1))
-        self._has_had_session = True
+        self._has_had_session = self._is_session_open = True
         return attempt, is_reconnect
 
     async def accept_standby(self) -> bool:
         """Returns the request's isPreferred."""
         request = await self.read_request(messages.STANDBY)
+        if self._is_session_open:
+            self.send_disconnect(UNAVAILABLE, messages.SESSION_CLOSED)
         self.send_reply(messages.STANDBY_ACCEPTED, struct.pack("<q", 7))
         self.send_server_status()
         while not self._replies.empty():

@@ -67,6 +67,9 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   /** The first order that the previous session is not expected to deliver. */
   private long switchSequence;
 
+  /** The first order that had no outcome when the latest logon was sent. */
+  private long logonOutcomeSequence;
+
   private volatile boolean isCloseRequested;
 
   /**
@@ -349,12 +352,18 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
       orders.startAt(nextSequence);
       outcomes.startAt(settings.outcomesFrom() == 0 ? firstUnconfirmed : settings.outcomesFrom());
       hasLoggedOn = true;
-    } else if (nextSequence < outcomes.getNextSequence()
-        || nextSequence > orders.getNextSequence()) {
+    } else if (nextSequence < logonOutcomeSequence || nextSequence > orders.getNextSequence()) {
       stopClient(
           GatewayState.REJECTED,
           "the log continues at gateway sequence %d, but this client has outcomes below %d and orders below %d"
               .formatted(nextSequence, outcomes.getNextSequence(), orders.getNextSequence()));
+      return;
+    } else if (nextSequence < outcomes.getNextSequence()) {
+      // Only a previous session that the leader has reinstated can have delivered those outcomes.
+      Connection obsolete = connector.getConnection();
+      if (obsolete != null) {
+        obsolete.close("outcomes have overtaken the acceptance at order " + nextSequence);
+      }
       return;
     }
     long firstSequence =
@@ -421,6 +430,11 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
     @Override
     public void onStatus(StatusDecoder message, long receiveTimeNs) {
       applyStatus(message, receiveTimeNs);
+    }
+
+    @Override
+    public void onLogonSent() {
+      logonOutcomeSequence = outcomes.getNextSequence();
     }
 
     @Override

@@ -44,6 +44,8 @@ final class IngressConnector {
   interface Listener {
     void onStatus(StatusDecoder message, long receiveTimeNs);
 
+    void onLogonSent();
+
     /** A session starts; it may directly replace the previous one. */
     void onLogonAccepted(LogonAcceptedDecoder message, long receiveTimeNs);
 
@@ -215,6 +217,7 @@ final class IngressConnector {
 
   private void sendLogon(IngressLink link) {
     logonTimeNs = clock.nanoTime();
+    listener.onLogonSent();
     link.sendLogon(instanceId, ++logonAttempt, epoch, receipt);
   }
 

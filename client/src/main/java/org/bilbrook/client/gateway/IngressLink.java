@@ -110,8 +110,11 @@ final class IngressLink implements ConnectionHandler {
   private boolean hasStatus;
   private boolean isLogonSent;
 
-  /** Whether the messages of an abandoned session may still precede StandbyAccepted. */
-  private boolean isLeavingSession;
+  /**
+   * The abandoned logons whose SessionClosed has not arrived. An ingress ends each logon with
+   * exactly one, so every message up to it belongs to that logon or an earlier request.
+   */
+  private int abandonedLogonCount;
 
   /** Starts to connect. {@code replyTimeoutNs} is as for {@link #setReplyTimeoutNs}. */
   IngressLink(
@@ -211,7 +214,7 @@ final class IngressLink implements ConnectionHandler {
 
   /** Also ends the session or logon of this connection. */
   void sendStandby() {
-    isLeavingSession = isLogonSent;
+    abandonedLogonCount += isLogonSent ? 1 : 0;
     resetSession();
     awaitReply();
     var buffer = new ExpandableArrayBuffer();
@@ -247,10 +250,10 @@ final class IngressLink implements ConnectionHandler {
       isSilent = false;
       listener.onServerStatus(this, receiveTimeNs);
     }
-    if (isLeavingSession && templateId != StandbyAcceptedDecoder.TEMPLATE_ID) {
+    if (abandonedLogonCount > 0) {
+      abandonedLogonCount -= templateId == SessionClosedDecoder.TEMPLATE_ID ? 1 : 0;
       return;
     }
-    isLeavingSession = false;
     switch (templateId) {
       case StatusDecoder.TEMPLATE_ID ->
           readStatus(
