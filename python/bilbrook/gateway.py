@@ -320,6 +320,7 @@ class Gateway:
             self._gateway_id,
             is_publisher=self._is_publisher,
             is_preferred=is_preferred,
+            is_conditional=self._is_standby and not self._epoch,
         )
 
     def _finish_session(self, next_logon_accepted: Message) -> None:

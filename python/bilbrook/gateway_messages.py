@@ -135,9 +135,17 @@ def encode_logon(
 
 
 def encode_standby(
-    firm: str, token: str, gateway_id: int, *, is_publisher: bool, is_preferred: bool
+    firm: str,
+    token: str,
+    gateway_id: int,
+    *,
+    is_publisher: bool,
+    is_preferred: bool,
+    is_conditional: bool = False,
 ) -> bytes:
-    block = struct.pack("<H??H", gateway_id, is_publisher, is_preferred, SCHEMA_VERSION)
+    block = struct.pack(
+        "<H??H?", gateway_id, is_publisher, is_preferred, SCHEMA_VERSION, is_conditional
+    )
     return _encode_message(STANDBY, block, encode_text(firm) + encode_text(token))
 
 

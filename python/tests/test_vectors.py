@@ -40,6 +40,14 @@ def test_encodes_standby() -> None:
     assert standby == read_vector("gateway", "Standby")
 
 
+def test_encodes_standby_of_standby_publisher() -> None:
+    standby = messages.encode_standby(
+        "acme", "t0", 7, is_publisher=True, is_preferred=True, is_conditional=True
+    )
+
+    assert standby == read_vector("gateway", "ConditionalStandby")
+
+
 def test_encodes_lease_renewal() -> None:
     assert messages.encode_lease_renewal("t0", 7, 258, 1) == read_vector("gateway", "LeaseRenewal")
 

@@ -40,6 +40,7 @@
     <field name="isPublisher" id="2" type="uint8"/>
     <field name="isPreferred" id="3" type="uint8" description="1 if this worker is the gateway's first endpoint"/>
     <field name="maxVersion" id="6" type="uint16" description="The newest version that the client supports. The header has the oldest"/>
+    <field name="isConditional" id="7" type="uint8" description="1 from a standby publisher that has had no session. The block of 0.4.0 ends before it"/>
     <data name="firm" id="4" type="text"/>
     <data name="token" id="5" type="text"/>
   </sbe:message>

@@ -295,6 +295,11 @@ final class IngressConnector {
   }
 
   private final class LinkListener implements IngressLink.Listener {
+    @Override
+    public boolean hasHadSession() {
+      return epoch != 0;
+    }
+
     /**
      * A session's ingress that ends its silence is ignored at the start of a switch. The leader may
      * already have ended that session, and abandoning the handover would refuse its orders.

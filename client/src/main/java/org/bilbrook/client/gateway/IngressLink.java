@@ -51,6 +51,9 @@ final class IngressLink implements ConnectionHandler {
 
   /** Receives the events of a link. */
   interface Listener {
+    /** Returns whether any link of this client has received LogonAccepted. */
+    boolean hasHadSession();
+
     /** The report is in {@link IngressLink#getProgress}. */
     void onServerStatus(IngressLink link, long receiveTimeNs);
 
@@ -224,6 +227,7 @@ final class IngressLink implements ConnectionHandler {
             .gatewayId(settings.gatewayId())
             .isPublisher(encodeFlag(settings.isPublisher()))
             .isPreferred(encodeFlag(isPreferred))
+            .isConditional(encodeFlag(settings.isConditional() && !listener.hasHadSession()))
             .maxVersion(SCHEMA_VERSION)
             .firm(settings.firm())
             .token(settings.token());

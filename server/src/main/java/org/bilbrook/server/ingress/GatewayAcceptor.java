@@ -263,12 +263,14 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
           connection, identity, DisconnectCode.NOT_AUTHORIZED, reason, hasLaterReceipt);
       return null;
     }
-    // A Standby message has paid for the logon that follows it.
-    boolean isPaid =
-        identity instanceof Logon && standbys.contains(connection, identity.gatewayId());
-    if (!isPaid && !getLimits(identity, nowNs).logons.tryTakeToken(nowNs)) {
+    StandbyRequest standby =
+        identity instanceof Logon ? standbys.findRequest(connection, identity.gatewayId()) : null;
+    if (!getLimits(identity, nowNs).tryAdmitLogon(identity, standby, nowNs)) {
       String reason =
-          identity + " exceeds " + GatewayLimits.MAX_LOGONS_PER_SECOND + " logons a second";
+          identity
+              + " exceeds "
+              + GatewayLimits.getMaxLogonsPerSecond(identity)
+              + " logons a second";
       rejectConnection(connection, DisconnectCode.THROTTLED, reason);
       return null;
     }

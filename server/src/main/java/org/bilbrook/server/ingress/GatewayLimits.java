@@ -2,10 +2,15 @@ package org.bilbrook.server.ingress;
 
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.limits.TokenBucket;
+import org.jspecify.annotations.Nullable;
 
 /** The rate limits of one gateway. They outlive its sessions, so reconnecting resets none. */
 final class GatewayLimits {
-  static final int MAX_LOGONS_PER_SECOND = 4;
+  private static final int MAX_LOGONS_PER_SECOND = 4;
+
+  /** Eight standby publishers can each try four times a second. */
+  private static final int MAX_STANDBY_PUBLISHER_LOGONS_PER_SECOND = 32;
+
   static final int MAX_SHORT_FRAMES_PER_SECOND = 25_000;
   private static final int LOGON_BURST_COUNT = 10;
 
@@ -28,12 +33,12 @@ final class GatewayLimits {
 
   private static final int STATUS_REPORT_BURST_COUNT = 5;
 
-  final TokenBucket logons;
-
   final TokenBucket expectedSessions;
   final TokenBucket shortFrames;
   final TokenBucket refusalLogLines;
   final TokenBucket statusReports;
+  private final TokenBucket logons;
+  private final TokenBucket standbyPublisherLogons;
   private final TokenBucket orders;
   private long maxOrdersPerSecond = Firm.NO_RATE_LIMIT;
   private int firmGatewayCount;
@@ -45,6 +50,11 @@ final class GatewayLimits {
 
   GatewayLimits(long nowNs) {
     logons = new TokenBucket(MAX_LOGONS_PER_SECOND, LOGON_BURST_COUNT, nowNs);
+    standbyPublisherLogons =
+        new TokenBucket(
+            MAX_STANDBY_PUBLISHER_LOGONS_PER_SECOND,
+            MAX_STANDBY_PUBLISHER_LOGONS_PER_SECOND,
+            nowNs);
     expectedSessions =
         new TokenBucket(EXPECTED_SESSIONS_PER_SECOND, EXPECTED_SESSION_BURST_COUNT, nowNs);
     shortFrames = new TokenBucket(MAX_SHORT_FRAMES_PER_SECOND, MAX_SHORT_FRAMES_PER_SECOND, nowNs);
@@ -52,6 +62,32 @@ final class GatewayLimits {
     statusReports = new TokenBucket(STATUS_REPORTS_PER_SECOND, STATUS_REPORT_BURST_COUNT, nowNs);
 
     orders = new TokenBucket(0, Double.MAX_VALUE, nowNs);
+  }
+
+  static int getMaxLogonsPerSecond(GatewayIdentity identity) {
+    return identity.isStandbyPublisher()
+        ? MAX_STANDBY_PUBLISHER_LOGONS_PER_SECOND
+        : MAX_LOGONS_PER_SECOND;
+  }
+
+  /**
+   * Charges a Logon or Standby message, and returns whether it is within the limit.
+   *
+   * @param standby for a Logon, the Standby message before it on its connection, which has paid
+   */
+  boolean tryAdmitLogon(GatewayIdentity identity, @Nullable StandbyRequest standby, long nowNs) {
+    if (standby != null && standby.sharesSlotWith(identity)) {
+      return true;
+    }
+    if (standby != null) {
+      // A standby publisher of 0.4.0 identifies itself only in its Logon, so its token is returned.
+      selectLogonBucket(standby).refillTokens(-1, nowNs);
+    }
+    return selectLogonBucket(identity).tryTakeToken(nowNs);
+  }
+
+  private TokenBucket selectLogonBucket(GatewayIdentity identity) {
+    return identity.isStandbyPublisher() ? standbyPublisherLogons : logons;
   }
 
   /**

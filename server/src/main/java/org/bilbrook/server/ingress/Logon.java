@@ -57,6 +57,11 @@ record Logon(
         buffer, GatewayMessages.skipText(buffer, firmOffset, limit), limit);
   }
 
+  @Override
+  public boolean isStandbyPublisher() {
+    return isPublisher && isConditional && !isReconnect;
+  }
+
   /** Omits the token, so that a logon can be logged. */
   @Override
   public String toString() {

@@ -121,7 +121,7 @@ final class SessionTable {
     session.serverStatusTimeNs = nowNs;
 
     limits.applyFirmLimit(firm);
-    closePendingSession(session.gatewayId, nowNs);
+    closePendingSession(logon, nowNs);
     sessions.add(session);
     sessionsById.put(session.sessionId, session);
     requestLogon(session, nowNs);
@@ -163,11 +163,11 @@ final class SessionTable {
             .thenComparingInt(it -> it.connection.getQueuedBytes()));
   }
 
-  /** A gateway has at most one pending session at a worker. */
-  private void closePendingSession(int gatewayId, long nowNs) {
+  /** A gateway has at most one pending session at a worker, and its standby publishers another. */
+  private void closePendingSession(Logon logon, long nowNs) {
     for (int index = sessions.size() - 1; index >= 0; index--) {
       GatewaySession session = sessions.get(index);
-      if (session.gatewayId == gatewayId && !session.isEstablished) {
+      if (session.logon.sharesSlotWith(logon) && !session.isEstablished) {
         closeSession(session, CloseReason.STALE, nowNs);
       }
     }

@@ -7,12 +7,17 @@ import org.bilbrook.protocol.sbe.gateway.StandbyDecoder;
 
 /** A decoded {@code Standby} message; the gateway schema describes the fields. */
 record StandbyRequest(
-    int gatewayId, boolean isPublisher, boolean isPreferred, String firmName, String token)
+    int gatewayId,
+    boolean isPublisher,
+    boolean isPreferred,
+    boolean isConditional,
+    String firmName,
+    String token)
     implements GatewayIdentity {
 
   /** Decodes a message with the template of {@code Standby}, or throws {@link FormatException}. */
   static StandbyRequest decode(DirectBuffer buffer, int offset, int length) {
-    int blockLength = StandbyDecoder.BLOCK_LENGTH;
+    int blockLength = StandbyDecoder.isConditionalEncodingOffset();
     int blockOffset = GatewayMessages.checkBlock(buffer, offset, length, blockLength);
     var message =
         new StandbyDecoder().wrap(buffer, blockOffset, blockLength, StandbyDecoder.SCHEMA_VERSION);
@@ -21,8 +26,14 @@ record StandbyRequest(
         message.gatewayId(),
         message.isPublisher() != 0,
         message.isPreferred() != 0,
+        firmOffset - blockOffset > blockLength && message.isConditional() != 0,
         Logon.readFirmName(buffer, firmOffset, offset + length),
         Logon.readToken(buffer, firmOffset, offset + length));
+  }
+
+  @Override
+  public boolean isStandbyPublisher() {
+    return isPublisher && isConditional;
   }
 
   /** Omits the token, so that a request can be logged. */

@@ -10,6 +10,7 @@ import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.transport.Connection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's authenticated connections without a session, at most one for each gateway. After an
@@ -72,7 +73,7 @@ final class StandbyTable {
   void add(Connection connection, StandbyRequest request, Firm firm, long nowNs) {
     remove(connection);
     for (Standby previous : standbys) {
-      if (previous.request.gatewayId() == request.gatewayId()) {
+      if (previous.request.sharesSlotWith(request)) {
         replies.sendDisconnect(
             previous.connection,
             DisconnectCode.UNAVAILABLE,
@@ -90,9 +91,13 @@ final class StandbyTable {
     standbys.removeIf(standby -> standby.connection.equals(connection));
   }
 
-  boolean contains(Connection connection, int gatewayId) {
+  /** Returns the request with which {@code connection} became a standby of the gateway, or null. */
+  @Nullable StandbyRequest findRequest(Connection connection, int gatewayId) {
     return standbys.stream()
-        .anyMatch(it -> it.connection.equals(connection) && it.request.gatewayId() == gatewayId);
+        .filter(it -> it.connection.equals(connection) && it.request.gatewayId() == gatewayId)
+        .map(it -> it.request)
+        .findAny()
+        .orElse(null);
   }
 
   /** Requests a gateway to leave its worker, unless a request is pending. */

@@ -37,8 +37,15 @@ class ProtocolVectorTest {
     UnsafeBuffer message = readVector("Standby");
 
     assertEquals(
-        new StandbyRequest(7, false, true, "acme", "t0"),
+        new StandbyRequest(7, false, true, false, "acme", "t0"),
         StandbyRequest.decode(message, 0, message.capacity()));
+  }
+
+  @Test
+  void decodesStandbyOfStandbyPublisher() throws IOException {
+    UnsafeBuffer message = readVector("ConditionalStandby");
+
+    assertTrue(StandbyRequest.decode(message, 0, message.capacity()).isStandbyPublisher());
   }
 
   @Test
