@@ -16,7 +16,7 @@
       <validValue name="REFUSALS">1</validValue>
       <validValue name="RESULTS">2</validValue>
       <validValue name="HANDOVER_END" description="No orders. The session has resent its orders, so its hold on the horizon ends">3</validValue>
-      <validValue name="DISCONNECT" description="No orders. The session has no connection any more, whether or not it was established">4</validValue>
+      <validValue name="DISCONNECT" description="No orders. The session has no connection any more, whether or not it was established. Until the source has closed baseStampNs, it may yet report isCutOff">4</validValue>
       <validValue name="RESENT_ORDERS" description="Orders that were accepted in a handover, and so rely on the leader's hold">5</validValue>
       <validValue name="SWITCH" description="No orders. The session starts at firstGatewaySequence. The earlier orders are late unless its predecessor has them by the time baseStampNs">6</validValue>
     </enum>

@@ -106,9 +106,15 @@ public final class FragmentWriter {
     run.kind(RunKind.RESENT_ORDERS);
   }
 
-  /** Completes the started run as the report that its session has no connection any more. */
-  public void addDisconnect() {
+  /**
+   * Completes the started run as the report that its session has no connection any more.
+   *
+   * @param heldTimeNs until the source has closed this time, it may yet report that it is cut off,
+   *     which makes the gateway's next logon a handover; or 0
+   */
+  public void addDisconnect(long heldTimeNs) {
     finishRun(RunKind.DISCONNECT, 0, 0, 0);
+    run.baseStampNs(heldTimeNs);
   }
 
   /**

@@ -172,6 +172,8 @@ final class FrameProcessor {
       long queueDelayNs = receiveTimeNs - network.getArrivalTimeNs(receiveTimeNs);
       session.estimator.addProbe(
           probe, probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs), marketBoundNs);
+      long maxRoundTripNs = 2 * session.pace.transitNs + settings.slackNs();
+      session.window.recordEcho(probe.getEchoNs(), marketTimeNs - queueDelayNs - maxRoundTripNs);
       long leadNs = probe.getReadingNs() - session.estimator.getCorrectionNs() - marketTimeNs;
       boolean isOutOfRange =
           session.estimator.getStatus() == ClockStatus.OFFSET_BEYOND_WINDOW

@@ -37,6 +37,17 @@ final class GatewayWindow {
   /** The mean of the longest time for which this gateway holds a slot open between two frames. */
   long meanWaitNs;
 
+  /** The session whose connection has closed, while slots still wait for this window; else 0. */
+  long disconnectedSessionId;
+
+  /** Whether the last frame arrived too long after a Status that it does not echo. */
+  boolean isMissingReplies;
+
+  private long lastStatusNs;
+
+  /** A Status that no frame has echoed, at or before the latest such Status; 0 if there is none. */
+  private long unechoedStatusNs;
+
   GatewayWindow(Logon logon, SlotCloser.FirmCredit firmCredit) {
     this.logon = logon;
     this.firmCredit = firmCredit;
@@ -56,6 +67,23 @@ final class GatewayWindow {
     if (dueNs >= nowNs) {
       stallChargeNs = 0;
     }
+  }
+
+  boolean isDisconnected() {
+    return disconnectedSessionId != 0;
+  }
+
+  void recordStatus(long statusNs) {
+    lastStatusNs = statusNs;
+    unechoedStatusNs = unechoedStatusNs == 0 ? statusNs : unechoedStatusNs;
+  }
+
+  /** Records a frame's echo. The gateway must have had each Status before {@code deadlineNs}. */
+  void recordEcho(long echoNs, long deadlineNs) {
+    if (echoNs >= unechoedStatusNs) {
+      unechoedStatusNs = echoNs >= lastStatusNs ? 0 : lastStatusNs;
+    }
+    isMissingReplies = unechoedStatusNs != 0 && unechoedStatusNs < deadlineNs;
   }
 
   /** Makes the allowance of a gateway on demand at least {@code minAllowanceNs}. */

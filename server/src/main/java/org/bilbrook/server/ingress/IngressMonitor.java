@@ -133,11 +133,11 @@ final class IngressMonitor {
     }
   }
 
-  void recordCutOff(int gatewayCount, long firmCount, long latenessNs) {
+  void recordCutOff(int lateCount, long latenessNs) {
     LOG.warn(
-        "Holding the slots until the gateways can have moved: all {} of {} firms are {} us late",
-        gatewayCount,
-        firmCount,
+        "Holding the slots until the gateways can have moved: {} are {} us late or disconnected,"
+            + " and no other receives replies",
+        lateCount,
         latenessNs / 1000);
   }
 

@@ -173,9 +173,17 @@ final class OrderAdmission {
         .addRefusals(0, RefusalReason.OVERLOADED);
   }
 
-  /** Tells the leader that a session, which the log may have, has no connection any more. */
-  void reportDisconnect(int gatewayId, long sessionId, long timeNs) {
-    fragments.prepareWriter(timeNs).startRun(gatewayId, sessionId, 0, 0).addDisconnect();
+  /**
+   * Tells the leader that a session, which the log may have, has no connection any more.
+   *
+   * @param heldTimeNs see {@link FragmentWriter#addDisconnect}
+   */
+  void reportDisconnect(int gatewayId, long sessionId, long heldTimeNs, long timeNs) {
+    fragments.prepareWriter(timeNs).startRun(gatewayId, sessionId, 0, 0).addDisconnect(heldTimeNs);
+    if (heldTimeNs != 0) {
+      // No slot closes now, and the gateway's next logon must not overtake this run.
+      fragments.sealIfNotEmpty(closer.getClosedThroughNs(), timeNs);
+    }
   }
 
   /** Appends the refusals that were only counted so far, unless their reason is unverified. */

@@ -259,7 +259,9 @@ final class ReplyWriter {
         .lostDatagramCount(session.datagrams == null ? 0 : session.datagrams.lostCount)
         .gatewaySequenceLimit(confirmationLimits.getSequenceLimit(session))
         .unconfirmedAllowanceBytes(confirmationLimits.getAllowanceBytes(session))
-        .framePhaseNs(pacer.selectPhaseNs(pace))
-        .marketTimeNs(marketClock.getTimeNs());
+        .framePhaseNs(pacer.selectPhaseNs(pace));
+    long marketTimeNs = marketClock.getTimeNs();
+    statusEncoder.marketTimeNs(marketTimeNs);
+    session.window.recordStatus(marketTimeNs);
   }
 }

@@ -190,7 +190,7 @@ final class SessionTable {
       admission.releaseHorizon(message.gatewayId(), message.sessionId(), nowNs);
     }
     if (session == null) {
-      admission.reportDisconnect(message.gatewayId(), message.sessionId(), nowNs);
+      admission.reportDisconnect(message.gatewayId(), message.sessionId(), 0, nowNs);
       return;
     }
     if (session.isEstablished) {
@@ -267,7 +267,7 @@ final class SessionTable {
     loggedGatewayIdsBySession.forEach(
         (sessionId, gatewayId) -> {
           if (!sessionsById.containsKey(sessionId)) {
-            admission.reportDisconnect(gatewayId, sessionId, nowNs);
+            admission.reportDisconnect(gatewayId, sessionId, 0, nowNs);
           }
         });
     for (GatewaySession session : List.copyOf(sessions)) {
@@ -309,6 +309,8 @@ final class SessionTable {
     GatewaySession session = sessionsById.get(sessionId);
     if (session != null) {
       closeSession(session, reason, nowNs);
+    } else {
+      closer.removeDisconnectedWindow(sessionId);
     }
   }
 
@@ -402,7 +404,12 @@ final class SessionTable {
     }
     session.isRemoved = true;
     sessions.remove(session);
-    closer.removeWindow(session.window);
+    long heldTimeNs = 0;
+    if (session.connection.isClosed()) {
+      heldTimeNs = closer.disconnectWindow(session.window, session.sessionId);
+    } else {
+      closer.removeWindow(session.window);
+    }
     endHandover(session, session.lastFrameTimeNs);
     if (session.isEstablished) {
       establishedByGatewayId[session.gatewayId] = null;
@@ -412,7 +419,8 @@ final class SessionTable {
       reportConfirmation(session);
     }
     if (session.isEstablished || session.cancelsOnDisconnect) {
-      admission.reportDisconnect(session.gatewayId, session.sessionId, leader.getNowNs());
+      admission.reportDisconnect(
+          session.gatewayId, session.sessionId, heldTimeNs, leader.getNowNs());
     }
     return true;
   }

@@ -17,8 +17,9 @@ import org.bilbrook.server.node.limits.TokenBucket;
  * exchange's network or a shared host, and each is charged 1/n² of the wait. See
  * journal/window-closing.md.
  *
- * <p>If every gateway is late, the worker may be cut off from them. It then waits until they can
- * have left, and the leader hands them over. See journal/bugs/ingress-cut-off-from-gateways.md.
+ * <p>If every gateway is late, disconnected or missing the replies, the worker may be cut off from
+ * them. It then waits until they can have left, and the leader hands them over. See
+ * journal/bugs/ingress-cut-off-from-gateways.md.
  */
 final class SlotCloser {
   /** Credit earned by a firm in each second. */
@@ -121,6 +122,33 @@ final class SlotCloser {
   }
 
   /**
+   * Treats the window of a closed connection as late for up to {@code max_window}, if the other
+   * connections may follow and start a hold.
+   *
+   * @return a time through which no slot closes while the window is awaited, or 0 if it is removed
+   */
+  long disconnectWindow(GatewayWindow window, long sessionId) {
+    boolean canHold =
+        isCutOff
+            || (previousDrainTimeNs >= nextCutOffNs
+                && countFirms(windows) >= MIN_CONGESTED_FIRM_COUNT);
+    if (!window.isAwaited || !canHold) {
+      removeWindow(window);
+      return 0;
+    }
+    window.disconnectedSessionId = sessionId;
+    window.dueNs = Math.min(window.dueNs, previousDrainTimeNs);
+    window.watermarkNs = Math.max(window.watermarkNs, closedThroughNs);
+    window.allowanceNs = 0;
+    return window.watermarkNs + 1;
+  }
+
+  /** Ends the wait for a disconnected session, which the leader has closed or handed over. */
+  void removeDisconnectedWindow(long sessionId) {
+    windows.removeIf(window -> window.disconnectedSessionId == sessionId);
+  }
+
+  /**
    * Closes the slots that no gateway holds open, and returns whether there were any.
    *
    * @param deadlineNs lateness is judged at this time, or at an earlier call's if that is later.
@@ -130,7 +158,8 @@ final class SlotCloser {
   boolean closeSlots(long deadlineNs, long nowNs) {
     long drainTimeNs = Math.max(previousDrainTimeNs, deadlineNs);
     long closableThroughNs = nowNs;
-    int awaitedCount = 0;
+    int reachableCount = 0;
+    int missingReplyCount = 0;
     int previousHoldingGatewayId = holdingGatewayId;
     holdingGatewayId = FragmentWriter.NO_GATEWAY_ID;
     maxScanGapNs = Math.max(maxScanGapNs, nowNs - previousScanTimeNs);
@@ -138,17 +167,27 @@ final class SlotCloser {
     boolean isInGrace = drainTimeNs < graceEndNs;
     for (int index = 0; index < windows.size(); index++) {
       GatewayWindow window = windows.get(index);
+      if (!window.isAwaited && window.isDisconnected()) {
+        ArrayListUtil.fastUnorderedRemove(windows, index--);
+        continue;
+      }
       if (!window.isAwaited) {
         closableThroughNs = limitClosure(closableThroughNs, window, nowNs - window.minOpenNs);
         continue;
       }
-      awaitedCount++;
       if (drainTimeNs > window.dueNs) {
         window.isAwaited = drainTimeNs >= window.creditStartNs;
         if (window.isAwaited) {
           lateWindows.add(window);
         }
-      } else if (window.allowanceNs == 0 || isInGrace) {
+        continue;
+      }
+      if (window.isMissingReplies) {
+        missingReplyCount++;
+      } else if (!window.isDisconnected()) {
+        reachableCount++;
+      }
+      if (window.allowanceNs == 0 || isInGrace) {
         closableThroughNs = limitClosure(closableThroughNs, window, window.watermarkNs);
       } else {
         long expiredThroughNs = drainTimeNs - window.allowanceNs;
@@ -156,10 +195,9 @@ final class SlotCloser {
             limitClosure(closableThroughNs, window, Math.max(window.watermarkNs, expiredThroughNs));
       }
     }
-    isCutOff &= !lateWindows.isEmpty() && drainTimeNs < cutOffEndNs;
+    isCutOff &= lateWindows.size() + missingReplyCount > 0 && nowNs < cutOffEndNs;
     if (!lateWindows.isEmpty()) {
-      closableThroughNs =
-          chargeLateWindows(closableThroughNs, drainTimeNs, lateWindows.size() == awaitedCount);
+      closableThroughNs = chargeLateWindows(closableThroughNs, drainTimeNs, reachableCount == 0);
       lateWindows.clear();
     }
     if (isCutOff) {
@@ -187,8 +225,8 @@ final class SlotCloser {
   }
 
   /** Limits {@code punctualThroughNs} by the watermarks of the late gateways that stay awaited. */
-  private long chargeLateWindows(long punctualThroughNs, long drainTimeNs, boolean areAllLate) {
-    long lateFirmCount = countLateFirms();
+  private long chargeLateWindows(long punctualThroughNs, long drainTimeNs, boolean areAllLost) {
+    long lateFirmCount = countFirms(lateWindows);
     // Some gateway is the last to recover from a shared stall, which must not end its wait.
     if (lateFirmCount >= peakFirmCount || drainTimeNs > peakEndNs) {
       peakFirmCount = lateFirmCount;
@@ -203,6 +241,10 @@ final class SlotCloser {
     if (lateFirmCount >= MIN_CONGESTED_FIRM_COUNT) {
       sharedLatenessNs += drainTimeNs - previousDrainTimeNs;
     }
+    boolean canStartHold =
+        areAllLost
+            && drainTimeNs >= nextCutOffNs
+            && countFirms(windows) >= MIN_CONGESTED_FIRM_COUNT;
     long closableThroughNs = punctualThroughNs;
     for (int index = 0; index < lateWindows.size(); index++) {
       GatewayWindow window = lateWindows.get(index);
@@ -213,32 +255,33 @@ final class SlotCloser {
       window.isAwaited =
           window.firmCredit.creditNs.takeTokens(chargeNs, drainTimeNs) == chargeNs
               && window.stallChargeNs <= maxWindowNs
-              && latenessNs <= Math.max(maxWindowNs, settings.maxSharedStallNs());
-      if (!window.isAwaited
-          && areAllLate
-          && lateFirmCount >= MIN_CONGESTED_FIRM_COUNT
-          && drainTimeNs >= nextCutOffNs) {
+              && latenessNs
+                  <= Math.max(
+                      maxWindowNs, window.isDisconnected() ? 0 : settings.maxSharedStallNs());
+      if (!window.isAwaited && canStartHold) {
+        canStartHold = false;
         isCutOff = true;
         cutOffEndNs = window.dueNs + settings.silenceTimeoutNs() * 5 / 3;
         nextCutOffNs = drainTimeNs + MIN_CUT_OFF_INTERVAL_NS;
-        monitor.recordCutOff(lateWindows.size(), lateFirmCount, latenessNs);
+        monitor.recordCutOff(lateWindows.size(), latenessNs);
       }
       window.isAwaited |= isCutOff;
       if (window.isAwaited) {
         closableThroughNs = limitClosure(closableThroughNs, window, window.watermarkNs);
-      } else {
+      } else if (!window.isDisconnected()) {
         monitor.recordExpiredWait(window.logon, latenessNs, lateFirmCount);
       }
     }
     return closableThroughNs;
   }
 
-  private int countLateFirms() {
+  /** Returns the number of firms with an awaited window among {@code candidates}. */
+  private int countFirms(List<GatewayWindow> candidates) {
     scanNumber++;
     int firmCount = 0;
-    for (int index = 0; index < lateWindows.size(); index++) {
-      FirmCredit credit = lateWindows.get(index).firmCredit;
-      if (credit.countedInScan != scanNumber) {
+    for (int index = 0; index < candidates.size(); index++) {
+      FirmCredit credit = candidates.get(index).firmCredit;
+      if (candidates.get(index).isAwaited && credit.countedInScan != scanNumber) {
         credit.countedInScan = scanNumber;
         firmCount++;
       }

@@ -150,7 +150,6 @@ class CpuShortageTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/ingress-cut-off-from-gateways.md")
   void reconnectionOfEveryClientClosesNoWindow() {
     long startNs = run.simulation.getTimeNs();
     resetClientConnections();
@@ -161,7 +160,9 @@ class CpuShortageTest {
 
   /** The bound of the limit "Gateways that all fall silent" in docs/concepts/limits.md. */
   @Test
-  void reconnectionOfEveryClientRefusesOnlyOrdersBeforeEachLogon() {
+  void repeatedReconnectionOfEveryClientRefusesOnlyOrdersBeforeEachLogon() {
+    resetClientConnections();
+    run.runForMs(RECOVERY_MS);
     long resetTimeNs = run.simulation.getTimeNs();
     long[] logonTimesNs = new long[LoadedRun.TRADER_COUNT];
     resetClientConnections();

@@ -103,7 +103,9 @@ final class LogonProcessor {
       // A session has at most one predecessor.
       streams.closePredecessor(gatewayId);
       deferredLogonsByGateway.put(gatewayId, request);
-    } else if (previousSource != null && isLivenessUnknown(request, previousSource)) {
+    } else if (previousSource != null
+        && (isLivenessUnknown(request, previousSource)
+            || isCutOffUnknown(request, previousSource))) {
       deferredLogonsByGateway.put(gatewayId, request);
     } else if (source.isExcluded && !isRepeated && !isLastResort(previousSource)) {
       rejectLogon(request, CloseReason.EXCLUDED);
@@ -211,6 +213,17 @@ final class LogonProcessor {
         && !previousSource.isUnreachable()
         && !previousSource.isPaused
         && previousSource.fragmentTimeNs <= request.receiveTimeNs() + LIVENESS_MARGIN_NS;
+  }
+
+  /**
+   * A source whose connections have all been reset reports that only after the first logons. Such a
+   * logon waits until the source has either reported it or closed the gateway's slot.
+   */
+  private boolean isCutOffUnknown(LogonRequest request, Source previousSource) {
+    return streams.isAwaitedAfterDisconnect(request.gatewayId(), previousSource)
+        && !previousSource.isUnreachable()
+        && !previousSource.isPaused
+        && !isHandoverDue(request, previousSource);
   }
 
   /**

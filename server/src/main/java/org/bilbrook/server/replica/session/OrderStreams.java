@@ -41,6 +41,9 @@ final class OrderStreams {
   /** The gateways whose open session has delivered its last order. */
   private final BitSet disconnectedGatewayIds = new BitSet();
 
+  /** By disconnected gateway, the time that its source holds open for a possible handover, or 0. */
+  private final long[] heldTimesNs = new long[Limits.MAX_GATEWAY_COUNT];
+
   private final LeaderSessions sessions;
   private final OrderMerger merger;
   private final OutcomeDispatcher dispatcher;
@@ -85,6 +88,11 @@ final class OrderStreams {
     return overlap != null && !overlap.isResent;
   }
 
+  /** Returns whether {@code source} still waits for the gateway, whose connection has closed. */
+  boolean isAwaitedAfterDisconnect(int gatewayId, Source source) {
+    return source.getCompleteThroughNs() < heldTimesNs[gatewayId];
+  }
+
   /** Records that the gateway's session repeats its predecessor's pending orders. */
   void markResent(int gatewayId) {
     SessionOverlap overlap = findOpenOverlap(gatewayId);
@@ -108,6 +116,7 @@ final class OrderStreams {
   void continueSession(int gatewayId, Session session) {
     removeOverlap(gatewayId);
     hold.remove(gatewayId);
+    heldTimesNs[gatewayId] = 0;
     sessions.setSession(gatewayId, session);
     startOverlap(gatewayId);
     if (disconnectedGatewayIds.get(gatewayId)) {
@@ -272,6 +281,7 @@ final class OrderStreams {
       return;
     }
     disconnectedGatewayIds.set(gatewayId);
+    heldTimesNs[gatewayId] = run.baseStampNs();
     if (session.endState() == Session.EndState.CONNECTED) {
       sessions.setSession(gatewayId, session.toDisconnected());
     }
