@@ -165,6 +165,7 @@
     <field name="sendTimeNs" id="5" type="int64" description="The leader's market time"/>
   </sbe:message>
   <sbe:message name="MarketFitUpdate" id="25">
+    <field name="marketSlewNs" id="2" type="int64" presence="optional" description="How far most firms of the market have slewed against market time since the previous fit; null if unknown. The block of 0.4.0 is empty"/>
     <data name="fit" id="1" type="bytes"/>
   </sbe:message>
   <sbe:message name="LimitedGateways" id="35" description="From the leader: the gateways of the firms that exceed their quota of unconfirmed outcomes. Every 10 ms while there are any, and once afterwards. SourceAccepted empties the set">

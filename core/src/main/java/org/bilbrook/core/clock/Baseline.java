@@ -248,9 +248,15 @@ final class Baseline {
     return currentNs * computeGain(computeWanderProbability(currentNs, WANDER_VARIANCE));
   }
 
-  /** Returns the slew as far as this block has measured it, which is about 0 behind a queue. */
-  double computeVoteNs(OffsetFilter filter, double symmetricOffsetNs) {
+  /**
+   * Returns the slew as far as this block has measured it, which is about 0 behind a queue.
+   *
+   * @param isLocalSlewCounted whether to include what the host's own clocks have shown, which is no
+   *     movement of the worker's clock
+   */
+  double computeVoteNs(OffsetFilter filter, double symmetricOffsetNs, boolean isLocalSlewCounted) {
     double voteNs = measureSlewNs(filter, symmetricOffsetNs, 0);
+    voteNs -= isLocalSlewCounted ? 0 : Numbers.clampToward(localSlewNs, voteNs);
     return voteNs * computeGain(computeWanderProbability(voteNs, WANDER_VARIANCE));
   }
 

@@ -63,6 +63,11 @@ public final class GatewayClockEstimator {
   private double earlierMinOffsetNs = Double.POSITIVE_INFINITY;
   private double earlierMaxOffsetNs = Double.NEGATIVE_INFINITY;
 
+  // The corrections under which that order stays within its report, for strict_reported_bounds.
+  private double earlierMinCorrectionNs = Double.NEGATIVE_INFINITY;
+  private double earlierMaxCorrectionNs = Double.POSITIVE_INFINITY;
+  private int stepCount;
+
   private double decayedOrderCount;
   private double stampPosition = 0.5;
   private long fittedOffsetNs;
@@ -137,6 +142,9 @@ public final class GatewayClockEstimator {
         isMarketTimeSuspect
             ? errorNs + (double) excessDelayNs
             : estimator.clampToBracket(selectErrorNs(), settings.maxWindowNs() / 2.0);
+    if (settings.strictReportedBounds()) {
+      errorNs = limitErrorToReports(probe, isFirstProbe);
+    }
     long readingNs = probe.getReadingNs() - Math.round(estimator.getReadingJitterNs());
     updateDelay(nowNs - (readingNs - marketOffsetNs - Math.round(errorNs)));
     excessDelayNs = computeExcessDelayNs(marketBoundNs);
@@ -387,21 +395,36 @@ public final class GatewayClockEstimator {
   private double selectErrorNs() {
     double reportedNs = estimator.getReportedBoundNs();
     double estimateNs = estimator.getErrorNs();
-    if (Double.isInfinite(reportedNs)) {
-      return estimateNs;
+    return Double.isInfinite(reportedNs) || settings.strictReportedBounds()
+        ? estimateNs
+        : keepTailsWithinReport(estimateNs, reportedNs);
+  }
+
+  /**
+   * Limits the correction so that no error that is still possible exceeds the report after it. The
+   * frame's orders were stamped between two probes, so the limits of both apply. Across a step, or
+   * before the first probe, only the stamps themselves are certain to be within their reports.
+   */
+  private double limitErrorToReports(Probe probe, boolean isFirstProbe) {
+    double reportedNs = estimator.getReportedBoundNs();
+    double lowNs = Double.NEGATIVE_INFINITY;
+    double highNs = Double.POSITIVE_INFINITY;
+    if (Double.isFinite(reportedNs) && !degradation.isRefuted()) {
+      double jitterNs = 2 * getExtentNs();
+      lowNs = Numbers.clampMagnitude(estimator.getMaxErrorNs() + jitterNs, reportedNs) - reportedNs;
+      highNs =
+          Numbers.clampMagnitude(estimator.getMinErrorNs() - jitterNs, reportedNs) + reportedNs;
+      if (isFirstProbe || probe.getStepCount() != stepCount) {
+        earlierMinCorrectionNs = 0;
+        earlierMaxCorrectionNs = 0;
+      }
     }
-    if (!settings.strictReportedBounds()) {
-      return keepTailsWithinReport(estimateNs, reportedNs);
-    }
-    if (degradation.isRefuted()) {
-      return estimateNs;
-    }
-    // No error that is still possible may exceed the report after the correction.
-    double minErrorNs =
-        Numbers.clampMagnitude(estimator.getMinErrorNs() - 2 * getExtentNs(), reportedNs);
-    double maxErrorNs =
-        Numbers.clampMagnitude(estimator.getMaxErrorNs() + 2 * getExtentNs(), reportedNs);
-    return Numbers.clamp(estimateNs, maxErrorNs - reportedNs, minErrorNs + reportedNs);
+    stepCount = probe.getStepCount();
+    double minNs = Math.max(earlierMinCorrectionNs, lowNs);
+    double maxNs = Math.min(earlierMaxCorrectionNs, highNs);
+    earlierMinCorrectionNs = isBacklogged ? minNs : lowNs;
+    earlierMaxCorrectionNs = isBacklogged ? maxNs : highNs;
+    return Numbers.clamp(errorNs, minNs, maxNs);
   }
 
   /**

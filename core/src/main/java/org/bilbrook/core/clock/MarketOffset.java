@@ -105,7 +105,7 @@ record MarketOffset(long offsetNs, long uncertaintyNs, boolean isProven) {
   }
 
   /** Returns the median over the firms of each firm's median value. */
-  private static long findConsensusNs(
+  static long findConsensusNs(
       List<PathEvidence> paths, ToDoubleFunction<PathEvidence> getValue, long anchorNs) {
     List<Double> firmOffsetsNs =
         paths.stream().collect(groupingBy(PathEvidence::firmId)).values().stream()

@@ -158,7 +158,7 @@ final class OffsetEstimator {
     }
   }
 
-  /** Ends the filter's block, and returns whether {@link #computeVoteNs()} can vote. */
+  /** Ends the filter's block, and returns whether {@link #computeVoteNs} can vote. */
   boolean closeBlock() {
     hasNewBlock = filter.closeBlock(timeNs);
     long blockCount = filter.getBlockCount();
@@ -186,8 +186,8 @@ final class OffsetEstimator {
   }
 
   /** Returns the slew for the worker's vote on its common offset. */
-  double computeVoteNs() {
-    return baseline.computeVoteNs(filter, getSymmetricOffsetNs());
+  double computeVoteNs(boolean isLocalSlewCounted) {
+    return baseline.computeVoteNs(filter, getSymmetricOffsetNs(), isLocalSlewCounted);
   }
 
   /** Completes {@link #closeBlock()} after the worker has updated its common offset. */

@@ -3,6 +3,7 @@ package org.bilbrook.core.clock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * What the estimators of one ingress worker share: the leader's fit, and blocks of time that end
@@ -17,17 +18,11 @@ public final class WorkerClocks {
   /** A smaller movement of market time since a fit is within the fit's own uncertainty. */
   private static final long MAX_STALE_FIT_ERROR_NS = 20_000;
 
-  /** The highest rate at which market time approaches the service hosts' wall clocks. */
-  private static final double MAX_MARKET_SLEW_RATE = 20e-6;
-
   /** At this rate, the corrections of frames that are 20 ms apart differ by 2 us. */
   private static final double OFFSET_SLEW_RATE = 100e-6;
 
   /** A larger change of the market offset follows a step of the clocks, and applies at once. */
   static final long MAX_OFFSET_LAG_NS = 1_000_000;
-
-  /** A node corrects a jump of its market time within about 3 s, which is 60 blocks. */
-  private static final double MOVEMENT_RETENTION = 1 - 1.0 / 60;
 
   /** Converts a median absolute deviation to a normal distribution's standard deviation. */
   private static final double DEVIATIONS_PER_SCATTER = 1.5;
@@ -45,14 +40,8 @@ public final class WorkerClocks {
   private boolean isFitOverdue;
   private long utcOffsetNs;
 
-  private double commonOffsetNs;
-  private double netMovementNs;
-  private double recentMovementNs;
+  private final CommonOffset commonOffset = new CommonOffset();
   private boolean hasPeers;
-
-  /** The part of {@link #commonOffsetNs} that a firm without peers has caused. */
-  private double unsharedOffsetNs;
-
   private long blockStartNs;
   private long blockNumber;
   private long offsetChangeTimeNs;
@@ -84,14 +73,19 @@ public final class WorkerClocks {
     }
     if (fit.isFitted() && !hasPeers) {
       // Without peers, only the service hosts' wall clocks show how far market time has slewed.
-      commonOffsetNs +=
+      commonOffset.addHostSlew(
           Numbers.clampMagnitude(
               (double) (newFit.getUtcOffsetNs() - fit.getUtcOffsetNs()),
-              MAX_MARKET_SLEW_RATE * Math.abs(marketTimeNs - fitTimeNs));
+              CommonOffset.MAX_MARKET_SLEW_RATE * Math.abs(marketTimeNs - fitTimeNs)));
     }
     fit = newFit;
     fitTimeNs = marketTimeNs;
     isFitOverdue = false;
+  }
+
+  /** Records the result of {@link MarketSlewTracker#measureSlewNs}. */
+  public void confirmMarketSlew(OptionalLong slewNs, long marketTimeNs) {
+    commonOffset.confirmSlew(slewNs, marketTimeNs);
   }
 
   /**
@@ -109,7 +103,7 @@ public final class WorkerClocks {
     if (fit.isFitted()
         && isFitOverdue
         && Math.abs(changeNs) > MAX_STALE_FIT_ERROR_NS + marketBoundNs) {
-      long maxSlewNs = (long) (MAX_MARKET_SLEW_RATE * ageNs);
+      long maxSlewNs = (long) (CommonOffset.MAX_MARKET_SLEW_RATE * ageNs);
       fit = fit.createUnfitted(Math.max(-maxSlewNs, Math.min(changeNs, maxSlewNs)));
     }
   }
@@ -123,7 +117,7 @@ public final class WorkerClocks {
 
   /** Ends the open block, and starts the next one at {@code marketTimeNs}. */
   public void startBlock(long marketTimeNs, long marketBoundNs) {
-    closeBlock(marketBoundNs);
+    closeBlock(marketTimeNs, marketBoundNs);
     blockStartNs = marketTimeNs;
   }
 
@@ -133,7 +127,7 @@ public final class WorkerClocks {
 
   /** Returns the slew that the worker's firms have shared. It is taken to be market time's. */
   double getCommonOffsetNs() {
-    return commonOffsetNs;
+    return commonOffset.getOffsetNs();
   }
 
   /**
@@ -149,7 +143,7 @@ public final class WorkerClocks {
    * is too small for the node to detect, and that the node has yet to correct.
    */
   double getRecentMovementNs() {
-    return 2 * recentMovementNs;
+    return 2 * commonOffset.getRecentMovementNs();
   }
 
   /** Returns whether several firms voted in the last block. */
@@ -178,31 +172,23 @@ public final class WorkerClocks {
     }
   }
 
-  private void closeBlock(long marketBoundNs) {
-    double slewNs = 0;
+  private void closeBlock(long marketTimeNs, long marketBoundNs) {
     for (int index = 0; index < activeEstimators.size(); index++) {
       GatewayClockEstimator gateway = activeEstimators.get(index);
       if (gateway.estimator.closeBlock() && !votedFirmIds.get(gateway.firmId)) {
         votedFirmIds.set(gateway.firmId);
-        slewNs = gateway.estimator.computeVoteNs();
-        slewVotes.addVote(slewNs);
+        slewVotes.addVote(
+            gateway.estimator.computeVoteNs(commonOffset.canMarketBeSlewing(marketTimeNs)));
       }
     }
     hasPeers = slewVotes.getCount() > 1;
-    double movementNs = slewVotes.findMedian(0);
-    if (!hasPeers) {
-      // A single firm's slew is market time's as far as the error of market time allows.
-      movementNs =
-          Numbers.clampMagnitude(unsharedOffsetNs + slewNs, (double) marketBoundNs)
-              - unsharedOffsetNs;
-      unsharedOffsetNs += movementNs;
-    }
-    commonOffsetNs += movementNs;
-    double retention = isFitOverdue ? 1 : MOVEMENT_RETENTION;
-    netMovementNs = retention * netMovementNs + movementNs;
-    recentMovementNs =
-        Math.max(
-            retention * recentMovementNs, Math.max(Math.abs(netMovementNs), Math.abs(movementNs)));
+    double movementNs =
+        commonOffset.addBlock(
+            slewVotes.findSharedValue(),
+            slewVotes.getCount(),
+            marketTimeNs,
+            (double) marketBoundNs,
+            isFitOverdue);
     double peerDeviationNs = DEVIATIONS_PER_SCATTER * slewVotes.takeScatter();
     for (int index = 0; index < activeEstimators.size(); index++) {
       activeEstimators.get(index).estimator.updateBaseline(peerDeviationNs, movementNs);

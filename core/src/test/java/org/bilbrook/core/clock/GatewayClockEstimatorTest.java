@@ -206,6 +206,33 @@ class GatewayClockEstimatorTest {
     assertTrue(maxResidualsUs[1] <= 45, "strict residual " + maxResidualsUs[1]);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, -400, 500", "false, -400, 500", "true, 0, 20", "false, 0, 20"})
+  void strictModeKeepsResidualWithinReportAcrossSteps(
+      boolean isSignalled, double otherOffsetUs, double otherBoundUs) {
+    var gateway = new SimulatedGateway(7, new ClockSettings(60_000, 5_000_000, true));
+    gateway.isFitted = true;
+    gateway.offsetUs = timeS -> 400;
+    gateway.reportedBoundUs = timeS -> 500;
+    // Each order precedes a step that its frame's probe shows.
+    gateway.maxOrderPhase = 0.01;
+    gateway.runUntil(4);
+
+    for (int index = 0; index < 6; index++) {
+      double stepTimeS = gateway.getTimeS() + 0.0005;
+      double[] offsetsUs = {400, otherOffsetUs, 400};
+      double[] boundsUs = {500, otherBoundUs, 500};
+      int before = index % 2;
+      gateway.offsetUs = timeS -> offsetsUs[timeS < stepTimeS ? before : before + 1];
+      gateway.reportedBoundUs = timeS -> boundsUs[timeS < stepTimeS ? before : before + 1];
+      gateway.stepCount += isSignalled ? 1 : 0;
+      gateway.clearStatistics();
+      gateway.runUntil(stepTimeS);
+      assertTrue(gateway.maxResidualUs <= boundsUs[before], "residual " + gateway.maxResidualUs);
+      gateway.runUntil(stepTimeS + 2);
+    }
+  }
+
   @Test
   void jumpOfMonotonicClockDoesNotMoveCorrection() {
     SimulatedGateway gateway = createGateway(8);

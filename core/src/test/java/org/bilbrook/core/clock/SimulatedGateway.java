@@ -125,6 +125,10 @@ final class SimulatedGateway {
     return timeS -> from + (to - from) * Numbers.clamp((timeS - startS) / durationS, 0, 1);
   }
 
+  double getTimeS() {
+    return timeS;
+  }
+
   void runUntil(double endS) {
     while (timeS < endS) {
       if (isFitted && timeS >= fitDueS) {

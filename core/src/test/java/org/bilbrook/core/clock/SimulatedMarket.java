@@ -4,6 +4,7 @@ import static org.bilbrook.core.clock.SimulatedGateway.toNs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -32,6 +33,8 @@ final class SimulatedMarket {
 
   private final long seed;
   private MarketFit fit = MarketFit.NONE;
+  private MarketSlewTracker slewTracker = new MarketSlewTracker();
+  private OptionalLong slewNs = OptionalLong.empty();
   private int gatewayCount;
   private int blockCount;
 
@@ -72,6 +75,7 @@ final class SimulatedMarket {
   /** Loses the fit that some workers have not received yet. */
   void replaceLeader() {
     fit = MarketFit.NONE;
+    slewTracker = new MarketSlewTracker();
   }
 
   /** Replaces a worker with one that has no fit, to which its gateways log on again. */
@@ -121,6 +125,7 @@ final class SimulatedMarket {
       if (fit.isFitted()
           && blockCount % BLOCKS_PER_FIT == worker.workerId * FIT_DELAY_BLOCK_COUNT) {
         worker.setFit(fit, toNs(getTimeS()));
+        worker.confirmMarketSlew(slewNs, toNs(getTimeS()));
       }
     }
   }
@@ -128,6 +133,7 @@ final class SimulatedMarket {
   private MarketFit computeFit() {
     List<ClockSummary> summaries =
         gateways.stream().map(gateway -> gateway.estimator.createSummary()).toList();
+    slewNs = slewTracker.measureSlewNs(summaries);
     byte[] bytes = MarketFit.fitMarket(summaries, utcOffsetNs).encode();
     return MarketFit.decode(new UnsafeBuffer(bytes), 0, bytes.length);
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -474,7 +475,10 @@ public final class IngressWorker implements Agent {
     }
 
     @Override
-    public void onMarketFit(MarketFit fit) {
+    public void onMarketFit(MarketFit fit, OptionalLong marketSlewNs) {
+      if (marketClock.isSynchronized()) {
+        clocks.confirmMarketSlew(marketSlewNs, marketClock.getTimeNs());
+      }
       pendingFit = fit;
       applyPendingFit();
     }

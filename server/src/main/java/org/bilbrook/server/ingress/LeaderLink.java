@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -82,7 +83,7 @@ final class LeaderLink {
     void onOutcomes(
         long resolvedFragmentNumber, DirectBuffer buffer, int offset, int limit, long nowNs);
 
-    void onMarketFit(MarketFit fit);
+    void onMarketFit(MarketFit fit, OptionalLong marketSlewNs);
 
     /** The firms of exactly these gateways exceed their quota of unconfirmed outcomes. */
     void onLimitedGateways(BitSet gatewayIds);
@@ -444,8 +445,15 @@ final class LeaderLink {
       }
       case MarketFitUpdateDecoder.TEMPLATE_ID -> {
         var fit = new UnsafeBuffer();
-        new MarketFitUpdateDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder).wrapFit(fit);
-        listener.onMarketFit(MarketFit.decode(fit, 0, fit.capacity()));
+        var message =
+            new MarketFitUpdateDecoder().wrapAndApplyHeader(buffer, offset, headerDecoder);
+        boolean hasSlew =
+            headerDecoder.blockLength() >= MarketFitUpdateDecoder.BLOCK_LENGTH
+                && message.marketSlewNs() != MarketFitUpdateDecoder.marketSlewNsNullValue();
+        message.wrapFit(fit);
+        listener.onMarketFit(
+            MarketFit.decode(fit, 0, fit.capacity()),
+            hasSlew ? OptionalLong.of(message.marketSlewNs()) : OptionalLong.empty());
       }
       default -> throw new FormatException("unknown templateId " + headerDecoder.templateId());
     }

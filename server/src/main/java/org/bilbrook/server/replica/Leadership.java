@@ -289,7 +289,7 @@ final class Leadership {
       counters.publishers = sessions.getPublishers().createStatuses();
       sources.sendStatuses(nowNs);
     }
-    byte[] fit = fits.pollFit(nowNs);
+    MarketFitUpdater.Update fit = fits.pollFit(nowNs);
     if (fit != null) {
       sendFit(fit);
     }
@@ -356,11 +356,11 @@ final class Leadership {
     }
   }
 
-  private void sendFit(byte[] fit) {
+  private void sendFit(MarketFitUpdater.Update fit) {
     for (Source source : sessions.getSources()) {
       SourceLink link = source.getOpenLink();
       if (link != null) {
-        link.sendFit(fit);
+        link.sendFit(fit.encodedFit(), fit.marketSlewNs());
       }
     }
   }

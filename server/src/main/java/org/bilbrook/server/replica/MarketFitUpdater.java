@@ -1,10 +1,12 @@
 package org.bilbrook.server.replica;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.MarketFit;
+import org.bilbrook.core.clock.MarketSlewTracker;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.replica.state.ReplicatedState;
@@ -22,12 +24,17 @@ final class MarketFitUpdater {
   /** Market time slews by up to 60 us in this time, which the fit's uncertainty covers. */
   private static final long MAX_SUMMARY_AGE_NS = 3_000_000_000L;
 
+  /** A fit, and the result of the {@link MarketSlewTracker}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record Update(byte[] encodedFit, OptionalLong marketSlewNs) {}
+
   private record ReceivedSummary(ClockSummary summary, long timeNs) {}
 
   private final Sequencer.Services services;
   private final ReplicatedState state;
   private final Int2ObjectHashMap<ReceivedSummary> summariesByGateway = new Int2ObjectHashMap<>();
-  private @Nullable CompletableFuture<byte[]> computation;
+  private final MarketSlewTracker slewTracker = new MarketSlewTracker();
+  private @Nullable CompletableFuture<Update> computation;
   private long dueTimeNs;
 
   MarketFitUpdater(Sequencer.Services services, ReplicatedState state) {
@@ -47,9 +54,9 @@ final class MarketFitUpdater {
     summariesByGateway.put(summary.gatewayId(), new ReceivedSummary(summary, nowNs));
   }
 
-  /** Starts a computation that is due, and returns the encoded fit of one that has finished. */
-  byte @Nullable [] pollFit(long nowNs) {
-    CompletableFuture<byte[]> pending = computation;
+  /** Starts a computation that is due, and returns the result of one that has finished. */
+  @Nullable Update pollFit(long nowNs) {
+    CompletableFuture<Update> pending = computation;
     if (pending == null && !summariesByGateway.isEmpty() && nowNs - dueTimeNs >= 0) {
       startComputation(nowNs);
     }
@@ -75,12 +82,14 @@ final class MarketFitUpdater {
     if (!summaries.isEmpty()) {
       computation =
           CompletableFuture.supplyAsync(
-              () ->
-                  MarketFit.fitMarket(
-                          summaries,
-                          utcOffsetNs,
-                          RegistryCodec.decodeRegistry(registry).findReferenceIds())
-                      .encode(),
+              () -> {
+                MarketFit fit =
+                    MarketFit.fitMarket(
+                        summaries,
+                        utcOffsetNs,
+                        RegistryCodec.decodeRegistry(registry).findReferenceIds());
+                return new Update(fit.encode(), slewTracker.measureSlewNs(summaries));
+              },
               services.modelExecutor());
     }
   }

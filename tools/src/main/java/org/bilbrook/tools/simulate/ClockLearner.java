@@ -2,6 +2,7 @@ package org.bilbrook.tools.simulate;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.agrona.collections.LongArrayList;
 import org.bilbrook.core.clock.ClockSettings;
@@ -9,6 +10,7 @@ import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.GatewayClockEstimator;
 import org.bilbrook.core.clock.MarketFit;
+import org.bilbrook.core.clock.MarketSlewTracker;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.core.ordering.ModelBuilder;
@@ -24,6 +26,7 @@ final class ClockLearner {
   private final Set<Integer> referenceIds;
   private final long[] floorsNs;
   private final ModelBuilder builder = new ModelBuilder();
+  private final MarketSlewTracker slewTracker = new MarketSlewTracker();
   private final LongArrayList timesNs = new LongArrayList();
   private final LongArrayList boundsNs = new LongArrayList();
   private final List<VirtualIngress> ingresses;
@@ -115,8 +118,11 @@ final class ClockLearner {
     model = builder.buildModel(model, summaries).orElse(model);
     maxBuildDurationNs = Math.max(maxBuildDurationNs, System.nanoTime() - startNs);
     MarketFit fit = MarketFit.fitMarket(summaries, 0, referenceIds);
+    OptionalLong slewNs = slewTracker.measureSlewNs(summaries);
     for (int index = 0; index < workers.length; index++) {
-      workers[index].setFit(fit, ingresses.get(index).toMarketTimeNs(nowNs));
+      long marketTimeNs = ingresses.get(index).toMarketTimeNs(nowNs);
+      workers[index].setFit(fit, marketTimeNs);
+      workers[index].confirmMarketSlew(slewNs, marketTimeNs);
     }
   }
 

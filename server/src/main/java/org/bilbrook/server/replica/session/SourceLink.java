@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica.session;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayList;
@@ -206,8 +207,9 @@ public final class SourceLink {
     sendMessage(message, encoder.putGatewayIds(gatewayIds, 0, gatewayIds.length).limit());
   }
 
-  public void sendFit(byte[] fit) {
+  public void sendFit(byte[] fit, OptionalLong marketSlewNs) {
     var encoder = new MarketFitUpdateEncoder().wrapAndApplyHeader(message, 0, header);
+    encoder.marketSlewNs(marketSlewNs.orElse(MarketFitUpdateEncoder.marketSlewNsNullValue()));
     sendMessage(message, encoder.putFit(fit, 0, fit.length).limit());
   }
 
