@@ -9,12 +9,14 @@ import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.PinnedSegments;
 import org.bilbrook.log.storage.StoredRange;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.ResultCursor;
 import org.bilbrook.server.node.admin.Firm;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,7 @@ public final class HistorySearch implements AutoCloseable {
   private final LogReader reader;
   private final RegistryHistory registries;
   private final EntryView entry = new EntryView();
+  private final ResultCursor privateResults = new ResultCursor();
   private final OutcomeBlock block = new OutcomeBlock();
   private final long[] gatewaySequences = new long[Limits.MAX_BATCH_RECORD_COUNT];
   private final EntryTimes firstEntry;
@@ -91,6 +94,11 @@ public final class HistorySearch implements AutoCloseable {
             && readEntry(findLastEntry(lastCommittedIndex).index)
         ? entry.getNextSequence()
         : 0;
+  }
+
+  /** Returns whether the log had earlier segments than the source holds. */
+  public boolean lacksStart() {
+    return firstEntry.index >= LogFiles.SEGMENT_LENGTH;
   }
 
   public long getFirstUtcNs() {
@@ -224,7 +232,10 @@ public final class HistorySearch implements AutoCloseable {
   private void visitRecords(Query query, Consumer<LoggedOutcome> consumer) {
     BatchView batch = entry.getBatch();
     int payloadOffset = batch.getFirstPayloadOffset();
+    boolean hasPrivateResult = privateResults.wrap(entry.getPrivateResults()).next();
     for (int index = 0; index < batch.getRecordCount(); index++) {
+      boolean isPrivate =
+          hasPrivateResult && privateResults.getSequence() == batch.getFirstSequence() + index;
       boolean isResult = index >= batch.getOrderCount();
       long utcNs =
           entry.getUtcOffsetNs()
@@ -246,8 +257,9 @@ public final class HistorySearch implements AutoCloseable {
                     ? OptionalLong.empty()
                     : OptionalLong.of(entry.getStampNs(index)),
                 batch.getDeclaredBoundNs(index),
-                payload));
+                isPrivate ? privateResults.copyPayload() : payload));
       }
+      hasPrivateResult = isPrivate ? privateResults.next() : hasPrivateResult;
       payloadOffset += batch.getPayloadLength(index);
     }
   }

@@ -29,9 +29,14 @@ final class CompletenessCheck {
             : ReadBarrier.NONE);
   }
 
+  /** Returns whether the source is a backup or an export, after whose end the log may continue. */
+  boolean isCopy() {
+    return barrier.sourceKind() == ReadBarrier.SourceKind.COPY;
+  }
+
   /** Like {@link #checkEnd}, for a command that has not read the end of the source. */
   void checkStoredEnd(String consequence) throws IOException {
-    if (barrier.sourceKind() != ReadBarrier.SourceKind.COPY) {
+    if (!isCopy()) {
       RetainedHistory.readHistory(
           () -> {
             var history = new HistorySource(source);

@@ -104,7 +104,7 @@ final class FirmCommand {
             .mapToObj(index -> firmCount == null ? name : name + "-" + index)
             .map(firmName -> new FirmSpec(firmName, roles, idCount, zone, limits))
             .toList();
-    addFirms(cluster, output, specs);
+    addFirms(cluster, output, specs, _ -> {});
   }
 
   @Command(
@@ -143,7 +143,11 @@ final class FirmCommand {
     if (isDryRun) {
       System.out.print(FirmPrinter.formatSpecs(specs));
     } else {
-      addFirms(cluster, output, specs);
+      addFirms(
+          cluster,
+          output,
+          specs,
+          manager -> FirmCsvReader.checkSpellings(specs, manager.getRegistry().getFirms()));
     }
   }
 
@@ -299,7 +303,8 @@ final class FirmCommand {
         .toList();
   }
 
-  private static void addFirms(ClusterOptions cluster, OutputOptions output, List<FirmSpec> specs)
+  private static void addFirms(
+      ClusterOptions cluster, OutputOptions output, List<FirmSpec> specs, Change precondition)
       throws IOException {
     output.checkWritable();
     for (FirmSpec spec : specs) {
@@ -308,7 +313,12 @@ final class FirmCommand {
         throw new FileAlreadyExistsException(output.getFile(spec.name()).toString());
       }
     }
-    applyChange(cluster, manager -> output.writeCredentials(manager.addFirms(specs)));
+    applyChange(
+        cluster,
+        manager -> {
+          precondition.apply(manager);
+          output.writeCredentials(manager.addFirms(specs));
+        });
   }
 
   private static void applyChange(ClusterOptions cluster, Change change) throws IOException {

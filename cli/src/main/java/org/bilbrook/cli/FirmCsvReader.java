@@ -9,8 +9,10 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,11 +42,13 @@ final class FirmCsvReader {
           "cancel_on_disconnect");
 
   /**
-   * The header is the first line with a cell "name"; any lines above it are a title. The groups are
-   * the separators beside that cell.
+   * The header is the first line with a cell "name"; any lines above it must be a title. The groups
+   * are the separators beside that cell.
    */
   private static final Pattern HEADER_LINE =
       Pattern.compile("(?im)^(?:.*?([,;\t]))?[\\h\"]*?name[\\h\"]*?(?:([,;\t]).*)?$");
+
+  private static final Pattern QUOTED_CELL = Pattern.compile("\"([^\"]*)\"");
 
   private final List<String> ignoredColumns;
   private final List<String> columns = new ArrayList<>();
@@ -76,6 +80,7 @@ final class FirmCsvReader {
       parser.enable(CsvParser.Feature.TRIM_SPACES);
       reader.readRows(parser, (int) content.substring(0, header.start()).lines().count());
     }
+    reader.checkTitle(content.substring(0, header.start()).lines().toList(), separator);
     if (reader.firms.isEmpty()) {
       throw new IllegalArgumentException("no firm follows the header");
     }
@@ -88,6 +93,60 @@ final class FirmCsvReader {
     return reader.firms;
   }
 
+  /**
+   * Throws {@link IllegalArgumentException} if a name or zone of {@code specs} is another spelling
+   * of one of {@code existingFirms}.
+   */
+  static void checkSpellings(List<FirmSpec> specs, List<Firm> existingFirms) {
+    Map<String, String> namesByKey = new HashMap<>();
+    Map<String, String> zonesByKey = new HashMap<>();
+    Set<String> zones = new HashSet<>();
+    for (Firm firm : existingFirms) {
+      namesByKey.put(firm.name().toLowerCase(Locale.ROOT), firm.name());
+      zonesByKey.put(normalizeZone(firm.zone()), firm.zone());
+      zones.add(firm.zone());
+    }
+    for (FirmSpec spec : specs) {
+      String name = namesByKey.get(spec.name().toLowerCase(Locale.ROOT));
+      if (name != null) {
+        throw new IllegalArgumentException("a firm named " + name + " already exists");
+      }
+      String zone = zonesByKey.get(normalizeZone(spec.zone()));
+      if (zone != null && !zones.contains(spec.zone())) {
+        throw new IllegalArgumentException(
+            "zone \"%s\" is spelled \"%s\" by an existing firm".formatted(spec.zone(), zone));
+      }
+    }
+  }
+
+  /** Sorting a table together with its header moves firms above it. */
+  private void checkTitle(List<String> lines, String separator) {
+    int nameIndex = columns.indexOf("name");
+    for (int index = 0; index < lines.size(); index++) {
+      String line =
+          QUOTED_CELL
+              .matcher(lines.get(index))
+              .replaceAll(cell -> Matcher.quoteReplacement(cell.group(1).replace(separator, " ")));
+      List<String> cells =
+          Arrays.stream(line.split(separator, -1)).map(FirmCsvReader::stripCell).toList();
+      boolean isFullRow =
+          columns.size() > 1
+              && cells.stream().filter(cell -> !cell.isEmpty()).count() == columns.size();
+      if (isFullRow
+          || (nameIndex >= 0
+              && nameIndex < cells.size()
+              && FirmSpec.isValidName(cells.get(nameIndex)))) {
+        throw new IllegalArgumentException(
+            "line %d: this may be a firm, but is above the header; move the header to the top, and delete any title"
+                .formatted(index + 1));
+      }
+    }
+  }
+
+  private static String stripCell(String cell) {
+    return cell.replaceAll("\\h", " ").strip();
+  }
+
   private void readRows(CsvParser parser, int titleLineCount) throws IOException {
     int lineNumber = titleLineCount + 1;
     try {
@@ -95,7 +154,7 @@ final class FirmCsvReader {
         lineNumber = titleLineCount + parser.currentLocation().getLineNr();
         List<String> cells = new ArrayList<>();
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
-          cells.add(parser.getText().replaceAll("\\h", " ").strip());
+          cells.add(stripCell(parser.getText()));
         }
         if (columns.isEmpty()) {
           cells.forEach(this::addColumn);
@@ -175,8 +234,7 @@ final class FirmCsvReader {
 
   /** A second spelling would split a zone, and so change its firms' path compensation. */
   private void checkZoneSpelling(String zone) {
-    String key = zone.toLowerCase(Locale.ROOT).replaceAll("[._-]+$", "").replaceAll("[._]", "-");
-    String earlierZone = zonesByKey.putIfAbsent(key, zone);
+    String earlierZone = zonesByKey.putIfAbsent(normalizeZone(zone), zone);
     if (earlierZone != null && !earlierZone.equals(zone)) {
       throw new IllegalArgumentException(
           "zone \"%s\" is spelled \"%s\" on an earlier line".formatted(zone, earlierZone));
@@ -211,6 +269,10 @@ final class FirmCsvReader {
    */
   private static @Nullable String normalizeInteger(@Nullable String text) {
     return text == null ? null : text.replaceAll("(?<=\\d)([ '](?=\\d{3}\\b)|[.,]00?$)", "");
+  }
+
+  private static String normalizeZone(String zone) {
+    return zone.toLowerCase(Locale.ROOT).replaceAll("[._-]+$", "").replaceAll("[._]", "-");
   }
 
   private static String normalizeColumn(String heading) {

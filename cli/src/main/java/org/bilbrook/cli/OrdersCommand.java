@@ -80,6 +80,7 @@ final class OrdersCommand implements Callable<Integer> {
                 + " does not show whether they were committed. Start the replicas, and repeat this"
                 + " on one that is ready");
       }
+      checkTimeRange(search, completeness.isCopy());
       if (rowCount == 0) {
         System.err.printf(
             "Nothing matches. %s holds %s to %s.%n",
@@ -93,6 +94,27 @@ final class OrdersCommand implements Callable<Integer> {
       throw e;
     }
     return 0;
+  }
+
+  /** Throws if an end of the requested range lies in a part of the log that the source lacks. */
+  private void checkTimeRange(HistorySearch search, boolean isCopy) throws IOException {
+    if (search.lacksStart() && timeRange.getFromNs() < search.getFirstUtcNs()) {
+      String problem = source + " lacks the outcomes before " + formatTime(search.getFirstUtcNs());
+      if (timeRange.getFromNs() != Long.MIN_VALUE) {
+        throw new IOException(
+            problem
+                + ", so the CSV is incomplete. Read an export or an older backup, or use a later"
+                + " --from");
+      }
+      System.err.println(problem + ".");
+    }
+    if (isCopy
+        && timeRange.getToNs() != Long.MAX_VALUE
+        && timeRange.getToNs() > search.getLastUtcNs()) {
+      throw new IOException(
+          "%s ends at %s, so the CSV may be incomplete. Read a replica's data directory, or omit --to"
+              .formatted(source, formatTime(search.getLastUtcNs())));
+    }
   }
 
   private static String getOutcomeName(LoggedOutcome outcome) {

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Set;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmLimits;
+import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.FirmSpec;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,7 +77,7 @@ class FirmCsvReaderTest {
           firm,zone/a,west       | expected a header
           name,zones/a,west      | line 1: column "zones" is not one of
           name,zone,zone/a,b,c   | line 1: column "zone" occurs twice
-          Title/name/a//A        | line 5: firm A is also on line 3
+          A title/name/a//A      | line 5: firm A is also on line 3
           name,rate/a,1,000      | line 2: "000" is in column 3
           name,rate/a,1.000      | line 2: the rate must be
           name,rate/a,1 00       | line 2: the rate must be
@@ -86,6 +88,10 @@ class FirmCsvReaderTest {
           name,gateways/a/Total,1 | line 3: "Total" marks a summary row
           name,zone/a,x/b,X.     | line 3: zone "X." is spelled "x"
           name,zone              | no firm follows
+          a,west/name,zone/p,x   | line 1: this may be a firm
+          A title/"a"/name/p     | line 2: this may be a firm
+          "x,y",a/roles,name/,p  | line 1: this may be a firm
+          A b,west/name,zone/p,x | line 1: this may be a firm
           """)
   void namesLineOfInvalidRow(String lines, String expectedPrefix) {
     var error =
@@ -94,5 +100,21 @@ class FirmCsvReaderTest {
             () -> FirmCsvReader.readFirms(lines.replace('/', '\n'), List.of()));
 
     assertTrue(error.getMessage().startsWith(expectedPrefix), error.getMessage());
+  }
+
+  @Test
+  void refusesOtherSpellingOfExistingFirmOrZone() throws IOException {
+    var existing =
+        List.of(
+            new Firm(0, "acme", FirmRegistry.hashToken("t"), Set.of(FirmRole.RESULTS), List.of())
+                .withZone("west"));
+    FirmCsvReader.checkSpellings(
+        FirmCsvReader.readFirms("name,zone\nb,west\nc,", List.of()), existing);
+
+    for (String row : List.of("ACME,east", "b,West")) {
+      List<FirmSpec> specs = FirmCsvReader.readFirms("name,zone\n" + row, List.of());
+      assertThrows(
+          IllegalArgumentException.class, () -> FirmCsvReader.checkSpellings(specs, existing));
+    }
   }
 }

@@ -209,6 +209,21 @@ class IncompleteSourceTest {
     assertTrue(Files.exists(recycledFile));
   }
 
+  @Test
+  void ordersFailsForTimeRangeThatSourceLacks() throws IOException {
+    String fromOption = "--from=2020-01-01T00:00:00";
+    runSuccessfully("orders", log, fromOption);
+    Path export = Files.createDirectory(directory.resolve("export"));
+    Files.copy(log.resolve(LogFiles.getSegmentName(0)), export.resolve(LogFiles.getSegmentName(0)));
+    LogFiles.storeFirstRetainedNumber(new FileDisk(log), 1);
+    Files.delete(log.resolve(LogFiles.getSegmentName(0)));
+
+    assertFails("so the CSV is incomplete", "orders", log, fromOption);
+    assertTrue(runSuccessfully("orders", log).contains("lacks the outcomes before"));
+    assertFails("so the CSV may be incomplete", "orders", export, "--to=2200-01-01T00:00:00");
+    runSuccessfully("orders", export, fromOption);
+  }
+
   private static List<Long> findOutcomeTimesNs(HistorySearch search) {
     List<LoggedOutcome> outcomes = new ArrayList<>();
     search.findOutcomes(

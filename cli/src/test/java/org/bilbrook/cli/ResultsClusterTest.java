@@ -16,6 +16,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -86,6 +87,12 @@ class ResultsClusterTest {
           "{\"sequence\":%d,\"kind\":\"result\",\"gateway_id\":0,\"private\":true}"
               .formatted(sequence),
           fill.remove(List.of("batch", "late")).toString());
+    }
+    String rows =
+        runSuccessfully("orders", cluster.getConfig().getNode("replica-1").getLogDirectory());
+    for (String payload : List.of("fill", "note")) {
+      assertTrue(
+          rows.contains(",0x" + HexFormat.of().formatHex(payload.getBytes(UTF_8)) + ","), payload);
     }
     assertEquals(
         List.of("note"),

@@ -19,7 +19,7 @@ public record FirmSpec(
   /** Validates the fields. */
   public FirmSpec {
     roles = Set.copyOf(roles);
-    if (!NAME.matcher(name).matches()) {
+    if (!isValidName(name)) {
       throw new IllegalArgumentException(
           "a firm name has up to 63 ASCII letters, digits, '.', '_' or '-', but got \""
               + name
@@ -96,5 +96,9 @@ public record FirmSpec(
   /** Returns a firm that only receives the feed. */
   public static FirmSpec createParticipant(String name) {
     return new FirmSpec(name, Set.of(FirmRole.PARTICIPANT), 0, Firm.NO_RATE_LIMIT);
+  }
+
+  public static boolean isValidName(String name) {
+    return NAME.matcher(name).matches();
   }
 }
