@@ -13,6 +13,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from bilbrook.wire import unpack_checked
 
 _SIGNATURE_CONTEXT = b"bilbrook checkpoint 1"
+_ROLE_URI_PREFIX = "urn:bilbrook:role:"
+_REPLICA_URI = _ROLE_URI_PREFIX + "replica"
 _RANGE = struct.Struct("<qqq?")
 _FIELDS = struct.Struct(_RANGE.format + "32sH")
 _SIGNED_LENGTH = _FIELDS.size - 2
@@ -43,11 +45,16 @@ class Checkpoint:
         return bool(hashlib.sha256(b"".join(digests)).digest() == self._digest)
 
     def is_signed_under(
-        self, ca_certificate: bytes, signers: Collection[str] | None = None
+        self,
+        ca_certificate: bytes,
+        signers: Collection[str] | None = None,
+        *,
+        accepts_unstated_role: bool = False,
     ) -> bool:
         """Ignores the expiry of both certificates, which a recording outlives.
 
-        `signers`, unless None, has the accepted common names.
+        `signers`, unless None, has the accepted common names. A certificate must state the role
+        replica. One without a role, as of 0.4.0, needs `signers` or `accepts_unstated_role`.
         """
         certificate_offset = _FIELDS.size + self._signature_length
         try:
@@ -59,10 +66,24 @@ class Checkpoint:
                 self._encoded[_FIELDS.size : certificate_offset],
                 _SIGNATURE_CONTEXT + self._encoded[:_SIGNED_LENGTH],
             )
+            role_uris = _read_role_uris(signer)
         except (InvalidSignature, UnsupportedAlgorithm, ValueError, x509.InvalidVersion):
             return False
+        if role_uris - {_REPLICA_URI}:
+            return False
+        if signers is None:
+            return bool(role_uris) or accepts_unstated_role
         names = signer.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
-        return signers is None or any(name.value in set(signers) for name in names)
+        return any(name.value in set(signers) for name in names)
+
+
+def _read_role_uris(certificate: x509.Certificate) -> set[str]:
+    try:
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except x509.ExtensionNotFound:
+        return set()
+    uris = names.get_values_for_type(x509.UniformResourceIdentifier)
+    return {uri for uri in uris if uri.startswith(_ROLE_URI_PREFIX)}
 
 
 def _verify_signature(certificate: x509.Certificate, signature: bytes, data: bytes) -> None:

@@ -6,7 +6,8 @@ from collections.abc import AsyncGenerator, Collection
 from dataclasses import dataclass, field, replace
 
 from bilbrook.batch import Batch, Record, compute_hash, decode_batch
-from bilbrook.credentials import Credentials
+from bilbrook.credentials import Credentials, Endpoint
+from bilbrook.events import MarketEvent
 from bilbrook.feed_position import FeedPosition, TopicStarts
 from bilbrook.relay_connector import RelayConnector
 from bilbrook.relay_session import BeyondEndError, HistoryChangedError, Key, RelaySession
@@ -26,6 +27,7 @@ class Delivery:
     `records` omits those that precede the start, and has the payloads and labels of the private
     results that this firm can read. With `topics`, it has only those and the topics' results.
     `encoded_model` is the model in force, unless the feed has none or it has expired.
+    `events` are the batch's, unless they precede a record from before the start.
     """
 
     batch: Batch
@@ -36,6 +38,8 @@ class Delivery:
     encoded_model: bytes = field(default=b"", repr=False)
     encoded_batch: bytes = field(default=b"", repr=False)
     encoded_results: bytes = field(default=b"", repr=False)
+    events: tuple[MarketEvent, ...] = ()
+    advertised_relays: tuple[Endpoint, ...] = field(default=(), repr=False, compare=False)
 
 
 class _ModelTracker:
@@ -150,6 +154,7 @@ async def read_feed(
     start_sequence = _LATEST_SNAPSHOTS if from_snapshot else from_sequence or 0
     has_started = includes_events or position is not None
     view = _ResultView(credentials.firm, None if topics is None else topic_names, position)
+    has_earlier_record = False
     models = _ModelTracker()
     start_batch_numbers_by_epoch: dict[int, int] = {}
     # None from a batch or a confirmed live end until the next failure or stall.
@@ -181,7 +186,7 @@ async def read_feed(
                     )
                     if start_sequence == _LATEST_SNAPSHOTS:
                         view.set_topic_starts(session.topic_starts, session.epoch)
-                    start_sequence = sequence
+                    start_sequence, has_earlier_record = sequence, session.has_earlier_record
                     start_batch_numbers_by_epoch[session.epoch] = batch_number
                 subscription = get_subscription() or (
                     start_batch_numbers_by_epoch[session.epoch],
@@ -203,7 +208,12 @@ async def read_feed(
                         delivery = view.attach_topic_starts(delivery, first_sequence)
                         delivery = view.attach_results(delivery, batch[0], start_sequence)
                         delivery = models.attach_model(delivery, session)
-                        position = delivery.position
+                        delivery = replace(
+                            delivery,
+                            events=() if has_earlier_record else delivery.events,
+                            advertised_relays=connector.advertised_relays,
+                        )
+                        position, has_earlier_record = delivery.position, False
                         has_started |= session.is_results_only or bool(delivery.batch.records)
                         if has_started:
                             yield delivery
@@ -266,4 +276,5 @@ def _verify_delivery(
         session.is_results_only,
         encoded_batch=plaintext,
         encoded_results=key.results,
+        events=() if start_sequence > batch.first_sequence else batch.events,
     )

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import itertools
+import logging
 from pathlib import Path
 
 from bilbrook.checkpoint import BatchRange, Checkpoint
@@ -19,6 +20,7 @@ from bilbrook.relay_session import (
 )
 from bilbrook.wire import CONNECTION_ERRORS, Connection, ServiceError
 
+_LOGGER = logging.getLogger(__name__)
 _REQUEST_CHECKPOINT, _ENDPOINTS, _STANDBY, _SIGNED_CHECKPOINT = 15, 16, 18, 19
 _REQUEST_INTERVAL_S = 1.0
 _RETRY_DELAY_S = 0.1
@@ -34,6 +36,7 @@ class Recorder:
 
     Leaving its `async with` waits for the last checkpoint. That and `record_delivery` raise
     RecordingError if the exchange cannot sign the batches, or signs none during `timeout_s`.
+    It logs a warning at the first request that fails.
     """
 
     def __init__(self, credentials: Credentials, path: str | Path, timeout_s: float = 30) -> None:
@@ -42,7 +45,10 @@ class Recorder:
         self._credentials = credentials
         self._path = path
         self._timeout_s = timeout_s
-        self._endpoints = list(credentials.relays)
+        # The relays that the feed has learned of, and those of the last Endpoints message.
+        self._advertised_relays: tuple[Endpoint, ...] = ()
+        self._changed_relays: list[Endpoint] = []
+        self._has_warned = False
         # The batches without a checkpoint, and the digests of their model, if any, and of each.
         self._unsigned: BatchRange | None = None
         self._digests: list[bytes] = []
@@ -70,6 +76,7 @@ class Recorder:
                 f"batch {batch.batch_number} has no model: it has expired, or the feed has topics"
                 " or lacks includes_ordering"
             )
+        self._advertised_relays = delivery.advertised_relays
         await self._wait_for_checkpoints(_MAX_UNSIGNED_COUNT)
         model = b""
         if self._unsigned is None:
@@ -117,22 +124,40 @@ class Recorder:
         """Any relay can supply any checkpoint, so a failure only selects the next endpoint."""
         try:
             for attempt_index in itertools.count():
+                # Any of the lists may be out of date.
+                relays = (
+                    *self._advertised_relays,
+                    *self._changed_relays,
+                    *self._credentials.relays,
+                )
+                endpoints = list(dict.fromkeys(relays))
                 try:
-                    await self._use_endpoint(self._endpoints[attempt_index % len(self._endpoints)])
+                    await self._use_endpoint(endpoints[attempt_index % len(endpoints)])
                 except CONNECTION_ERRORS as error:
-                    self._last_failure = error
+                    self._report_failure(error, is_final=False)
                 await asyncio.sleep(_RETRY_DELAY_S)
         except (ServiceError, RecordingError) as error:
-            self._last_failure = error
+            self._report_failure(error, is_final=True)
         finally:
             self._has_progress.set()
+
+    def _report_failure(self, error: Exception, is_final: bool) -> None:
+        self._last_failure = error
+        if self._unsigned and self._digests and (is_final or not self._has_warned):
+            self._has_warned = True
+            _LOGGER.warning(
+                "The recording is unsigned from batch %d on%s: %r",
+                self._unsigned.first_batch_number,
+                "" if is_final else "; retrying",
+                error,
+            )
 
     async def _use_endpoint(self, endpoint: Endpoint) -> None:
         credentials = self._credentials
         tls = (credentials.create_tls_context(), endpoint.node)
         control = await Connection.open(SCHEMA_ID, endpoint.host, endpoint.port, tls)
         with contextlib.closing(control):
-            control.send(encode_logon(credentials.firm, credentials.token, True))
+            control.send(encode_logon(credentials.firm, credentials.token, True, is_recorder=True))
             await self._receive_checkpoint(control)
             while True:
                 if self._unsigned and self._digests:
@@ -161,7 +186,7 @@ class Recorder:
         """Processes one message, and returns None unless it is a checkpoint."""
         message = check_reject(await control.receive(_SILENCE_TIMEOUT_S, VERSION))
         if message.template_id == _ENDPOINTS:
-            self._endpoints = message.decode_endpoints() or self._endpoints
+            self._changed_relays = message.decode_endpoints()
         return message.data if message.template_id == _SIGNED_CHECKPOINT else None
 
     def _append_checkpoint(self, encoded: bytes, requested: BatchRange) -> int:
@@ -171,7 +196,9 @@ class Recorder:
         if (
             checkpoint.batch_range != requested._replace(last_batch_number=last)
             or not first <= last <= requested.last_batch_number
-            or not checkpoint.is_signed_under(self._credentials.ca_certificate)
+            or not checkpoint.is_signed_under(
+                self._credentials.ca_certificate, accepts_unstated_role=True
+            )
         ):
             raise RecordingError(f"a relay has sent an invalid checkpoint for {requested}")
         digest_count = last - first + 1 + bool(model_version)
@@ -185,4 +212,7 @@ class Recorder:
         assert self._unsigned
         self._unsigned = self._unsigned._replace(first_batch_number=last + 1, model_version=0)
         self._has_progress.set()
+        if self._has_warned:
+            self._has_warned = False
+            _LOGGER.info("The recording is signed again, up to batch %d", last)
         return last

@@ -74,8 +74,9 @@ def read_recording(
     `ca_certificate` is the exchange's, in DER, as in `Credentials`. It raises RecordingError at the
     first batch that is edited or unsigned. Only `bilbrook verify` also recomputes the order.
 
-    `signers` names the replicas; by default any certificate of the CA may sign. A recording of the
-    ordering feed, whose orders have empty payloads, needs `includes_ordering`.
+    `signers` names the replicas; by default a certificate must state that role, which those of
+    0.4.0 do not. A recording of the ordering feed, whose orders have empty payloads, needs
+    `includes_ordering`.
     """
     try:
         yield from _read_signed_batches(Path(path), ca_certificate, signers, includes_ordering)
@@ -95,7 +96,10 @@ def _read_signed_batches(
         first, last, model_version, is_ordering_only = checkpoint.batch_range
         name = f"{path}: the checkpoint of batches {first} to {last}"
         if not checkpoint.is_signed_under(ca_certificate, signers):
-            raise RecordingError(f"{name} is not signed under ca_certificate by one of signers")
+            expected = "one of signers"
+            if signers is None:
+                expected = "a replica; for a certificate of 0.4.0, name the replicas in signers"
+            raise RecordingError(f"{name} is not signed under ca_certificate by {expected}")
         if is_ordering_only and not includes_ordering:
             raise RecordingError(f"{name} is of the ordering feed, but includes_ordering is False")
         records = [record for _, record in zip(range(first, last + 1), batch_records, strict=False)]

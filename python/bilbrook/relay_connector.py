@@ -85,6 +85,7 @@ class RelayConnector:
     ) -> None:
         """`get_subscription` returns the next batch number and its previous hash, if known."""
         self.last_failure: Exception = ConnectionError("no reply")
+        self.advertised_relays: tuple[Endpoint, ...] = ()
         self._credentials = credentials
         self._includes_ordering = includes_ordering
         self._get_subscription = get_subscription
@@ -228,11 +229,11 @@ class RelayConnector:
                 # The return interval protects a live session. This one's path may be too slow.
                 if (active := self._active) and active.session and active.session.is_replaying:
                     self._selector.on_impaired(active.endpoint, now_ns)
-        elif template_id == _ENDPOINTS:
-            self._selector.on_endpoints(message.decode_endpoints(), now_ns)
-        elif template_id == _LOGON_REPLY:
-            self._selector.on_endpoints(message.decode_endpoints(), now_ns)
-            link.accept_logon(message)
+        elif template_id in (_ENDPOINTS, _LOGON_REPLY):
+            self.advertised_relays = tuple(message.decode_endpoints())
+            self._selector.on_endpoints(self.advertised_relays, now_ns)
+            if template_id == _LOGON_REPLY:
+                link.accept_logon(message)
         else:
             link.forward_message(message)
         self._schedule_selector()

@@ -32,7 +32,7 @@ VERSION = 4
 _LOGON, _REJECT, _ATTACH, _CIPHERTEXT, _KEY, _HEARTBEAT, _PROGRESS = 1, 3, 4, 5, 6, 7, 8
 _LOCATE, _LOCATE_REPLY, _SUBSCRIBE, _SEALED, _SELECT_TOPICS = 9, 10, 11, 12, 14
 _UNAVAILABLE, _TOO_MANY_CONNECTIONS, _BEYOND_END, _HISTORY_CHANGED = 1, 5, 7, 8
-_OPTION_STANDBY, _OPTION_ORDERING = 2, 4
+_OPTION_STANDBY, _OPTION_ORDERING, _OPTION_RECORDER = 2, 4, 8
 _FLAG_LATE, _FLAG_HOLD, _FLAG_REPLAYED, _FLAG_MODEL_ONLY, _FLAG_NO_LEADER = 1, 2, 8, 16, 32
 _KEY_FORMAT = "24xqQqii16s32sBi"
 _HEARTBEAT_FORMAT = "24xBq"
@@ -79,10 +79,14 @@ class Key:
 
 
 def encode_logon(
-    firm: str, token: str, is_standby: bool = False, includes_ordering: bool = False
+    firm: str,
+    token: str,
+    is_standby: bool = False,
+    includes_ordering: bool = False,
+    is_recorder: bool = False,
 ) -> bytes:
     options = _OPTION_STANDBY * is_standby | _OPTION_ORDERING * includes_ordering
-    block = struct.pack("<HB", VERSION, options)
+    block = struct.pack("<HB", VERSION, options | _OPTION_RECORDER * is_recorder)
     return encode_feed_message(_LOGON, block, encode_text(firm) + encode_text(token))
 
 
@@ -104,6 +108,8 @@ class RelaySession:
     def __init__(self, encoded_topics: bytes | None = None) -> None:
         # An i64 for each topic, once the latest snapshots are located.
         self.topic_starts = b""
+        # Whether the relay has stated that the located batch has a record before the start.
+        self.has_earlier_record = False
         # The batch with the model that is in force at the subscription, until a reader takes it.
         self.model_batch: bytes | None = None
         self._encoded_topics = encoded_topics
@@ -305,6 +311,7 @@ class RelaySession:
         elif template_id == _LOCATE_REPLY:
             self._next_batch_number, self._located_sequence = message.unpack_fields("qq")
             self.topic_starts = message.data
+            self.has_earlier_record = any(message.block[24:25])  # Absent from a relay of 0.4.0.
         elif template_id == _HEARTBEAT:
             self._process_heartbeat(message)
         else:

@@ -264,7 +264,8 @@ def check_upgrade(cluster: Cluster, new_home: Path, failed_replica: str | None) 
     cluster.run_command(f"log backup {cluster.stop_cluster()} old-backup")
     cluster.home = new_home
     ingresses = [name for name in cluster.nodes if name.startswith("ingress")]
-    cluster.run_command(f"certificate {' '.join(ingresses)}")
+    replicas = [name for name in cluster.nodes if name.startswith("replica")]
+    cluster.run_command(f"certificate {' '.join(ingresses + replicas)}")
     if failed_replica == "empty":
         shutil.rmtree(cluster.directory / "data" / failed_name)
     cluster.start_cluster()
@@ -298,7 +299,12 @@ def check_upgrade(cluster: Cluster, new_home: Path, failed_replica: str | None) 
         "running-backup",
         "data/replica-1",
     ):
-        cluster.run_command(f"verify {source}")
+        # Before 0.4.0, a recording had format version 1, and no signature.
+        is_signed = (cluster.directory / "old.recording").read_bytes()[8] > 1
+        signers = (
+            f" --signers {','.join(replicas)}" if source == "old.recording" and is_signed else ""
+        )
+        cluster.run_command(f"verify {source}{signers}")
         cluster.run_command(f"explain --source {source} 1 2")
     old_rows = cluster.run_command("orders old-backup").splitlines()
     new_rows = cluster.run_command("orders running-backup").splitlines()

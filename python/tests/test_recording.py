@@ -1,5 +1,6 @@
 """Records a real cluster's feed, and checks the file in Python and with `bilbrook verify`."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -7,6 +8,7 @@ import struct
 import subprocess
 import zlib
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -130,6 +132,35 @@ def test_rejects_signed_batches_that_do_not_continue(cluster: Cluster, tmp_path:
 
     with pytest.raises(RecordingError, match="does not continue"):
         read_payloads(path, cluster.credentials)
+
+
+def test_warns_and_then_signs_on_relay_that_its_credentials_lack(
+    cluster: Cluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    current, path = cluster.credentials, tmp_path / "recording"
+    outdated = replace(current, relays=(replace(current.relays[0], node="relay-9"),))
+
+    async def record_two_batches() -> None:
+        feed = read_feed(current, 1)
+        async with Recorder(outdated, path) as recorder, contextlib.aclosing(feed):
+            await recorder.record_delivery(replace(await anext(feed), advertised_relays=()))
+            while "The recording is unsigned from batch" not in caplog.text:
+                await asyncio.sleep(0.05)
+            await recorder.record_delivery(await anext(feed))
+
+    run_test(record_two_batches())
+
+    assert len(list(read_recording(path, current.ca_certificate))) == 2
+
+
+def test_reads_recording_without_roles_only_with_signers() -> None:
+    directory = PROJECT_DIRECTORY / "server/src/test/stored/0.4.0"
+    path = directory / "feed.recording"
+    ca_certificate = Credentials.load(directory / "demo.credentials").ca_certificate
+
+    assert list(read_recording(path, ca_certificate, signers=[f"replica-{n}" for n in (1, 2, 3)]))
+    with pytest.raises(RecordingError, match="name the replicas in signers"):
+        next(read_recording(path, ca_certificate))
 
 
 def test_signs_the_live_feed_across_a_relay_kill(cluster: Cluster, tmp_path: Path) -> None:

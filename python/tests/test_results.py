@@ -107,6 +107,27 @@ def test_resumes_start_at_snapshots_without_older_results(firms: Firms) -> None:
     run_test(publish_and_read())
 
 
+def test_omits_events_that_precede_record_before_start(firms: Firms) -> None:
+    async def publish_and_read() -> None:
+        feed = read_feed(firms["demo"], includes_events=True)
+        async with Gateway(firms["engine"], is_publisher=True) as engine, contextlib.aclosing(feed):
+            delivery = await anext(feed)
+            while not (delivery.events and len(delivery.records) > 1):
+                for _ in range(2):
+                    engine.submit_result(b"update", topic="E")
+                delivery = await anext(feed)
+
+        for index, expected_events in ((0, delivery.events), (1, ())):
+            sequence = delivery.records[index].sequence
+            feed = read_feed(firms["demo"], sequence, topics=["E"], includes_events=True)
+            async with contextlib.aclosing(feed):
+                while not (resumed := await anext(feed)).records:
+                    pass
+            assert resumed.events == expected_events
+
+    run_test(publish_and_read())
+
+
 def test_detects_missing_result() -> None:
     def create_result(sequence: int, previous_sequence: int) -> AttachedResult:
         return AttachedResult(sequence, 0, Label("A", previous_sequence=previous_sequence), b"")

@@ -25,6 +25,7 @@
       <choice name="sessionTag" description="The client prefers a session tag to the SHA-256 digest">0</choice>
       <choice name="standby" description="The connection gets ServerStatus messages, and has no session until StartSession">1</choice>
       <choice name="ordering" description="A results-only session also gets the models, and the orders without their payloads">2</choice>
+      <choice name="recorder" description="With standby: the connection only requests checkpoints, so the limits on sessions do not refuse it">3</choice>
     </set>
     <enum name="Status" encodingType="uint8">
       <validValue name="OK">0</validValue>
@@ -94,6 +95,7 @@
     <field name="batchNumber" id="1" type="int64"/>
     <field name="sequence" id="2" type="int64" description="That of the Locate, or for 0 the first of the full batch"/>
     <field name="endBatchNumber" id="3" type="int64" description="The first batch that was not released at the reply, or for 0 batchNumber. Absent from a relay of 0.4.0"/>
+    <field name="hasEarlierRecord" id="4" type="uint8" description="With includesEvents, 1 if the full batch has a record before sequence. Absent from a relay of 0.4.0"/>
   </sbe:message>
   <sbe:message name="Subscribe" id="11" description="Starts the stream; at most once in a session">
     <field name="batchNumber" id="1" type="int64"/>
@@ -233,7 +235,7 @@
   <sbe:message name="FetchEnd" id="29">
     <field name="nextBatchNumber" id="1" type="int64"/>
     <field name="status" id="2" type="Status"/>
-    <field name="firstSequence" id="4" type="int64" description="With BEFORE_START, the oldest that is retained"/>
+    <field name="firstSequence" id="4" type="int64" description="With BEFORE_START, the oldest that is retained. With OK and includesEvents, that of a located batch that also holds the previous record, or else 0"/>
     <data name="reason" id="3" type="text"/>
   </sbe:message>
 </sbe:messageSchema>

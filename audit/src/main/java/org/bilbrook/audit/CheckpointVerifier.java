@@ -28,6 +28,8 @@ public final class CheckpointVerifier {
    * @param caCertificate under which the checkpoints were checked; empty in format version 1
    * @param unsignedBatchCount the last batches, which no checkpoint covers
    * @param signerNames the names in the checkpoints' certificates
+   * @param unprovenSignerNames those whose certificate states no role, and so may not be a
+   *     replica's
    * @param firstBatchesByEpoch the first signed batch of each epoch
    */
   public record Result(
@@ -37,6 +39,7 @@ public final class CheckpointVerifier {
       long privateResultCount,
       long unsignedBatchCount,
       Set<String> signerNames,
+      Set<String> unprovenSignerNames,
       Map<Long, Long> firstBatchesByEpoch,
       Optional<String> edit) {}
 
@@ -53,6 +56,7 @@ public final class CheckpointVerifier {
   private final StreamSection section = new StreamSection();
   private final ResultCursor results = new ResultCursor();
   private final Set<String> signerNames = new TreeSet<>();
+  private final Set<String> unprovenSignerNames = new TreeSet<>();
   private final Map<Long, Long> firstBatchesByEpoch = new LinkedHashMap<>();
   private boolean hasBatch;
   private long modelPosition = -1;
@@ -102,6 +106,7 @@ public final class CheckpointVerifier {
         privateResultCount,
         unsignedBatchCount,
         signerNames,
+        unprovenSignerNames,
         firstBatchesByEpoch,
         edit);
   }
@@ -113,7 +118,8 @@ public final class CheckpointVerifier {
         "the checkpoint of batches %d to %d"
             .formatted(range.firstBatchNumber(), range.lastBatchNumber());
     if (!checkpoint.isSignedUnder(ca)) {
-      throw new EditException(name + " is not signed under " + ca.getSubjectX500Principal());
+      throw new EditException(
+          name + " is not signed under " + ca.getSubjectX500Principal() + " by a replica");
     }
     if (range.isOrderingOnly() != batches.isOrderingOnly()
         || (checkpointCount > 0 && range.firstBatchNumber() != nextBatchNumber)
@@ -137,6 +143,9 @@ public final class CheckpointVerifier {
       throw new EditException(name + " signs other bytes than the file has");
     }
     signerNames.add(checkpoint.getSignerName());
+    if (!checkpoint.hasReplicaCertificate()) {
+      unprovenSignerNames.add(checkpoint.getSignerName());
+    }
     checkpointCount++;
   }
 

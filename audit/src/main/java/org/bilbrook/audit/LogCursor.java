@@ -1,27 +1,18 @@
 package org.bilbrook.audit;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.archive.BatchArchive;
-import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
-import org.bilbrook.protocol.MessageSchema;
 import org.bilbrook.protocol.Model;
-import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
-import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the committed batches of a replica's log without modifying it. */
 final class LogCursor implements BatchCursor {
-  /** A segment's model and registry are repeated after the entries that were then uncommitted. */
-  static final long MAX_CONTEXT_DISTANCE = 3L * LogFiles.SEGMENT_LENGTH;
-
   private final LogReader reader;
   private final BatchArchive archive;
   private final EntryView scannedEntry = new EntryView();
@@ -94,7 +85,10 @@ final class LogCursor implements BatchCursor {
             .map(EntryView::getBatch)
             .filter(BatchView::hasModel)
             .map(BatchView::decodeModel)
-            .or(() -> findRepeatedModel(modelVersion));
+            .or(
+                () ->
+                    Optional.ofNullable(archive.readRepeatedModel(modelVersion))
+                        .map(bytes -> Model.decode(new UnsafeBuffer(bytes), 0, bytes.length)));
     scanFrom(index);
     return model;
   }
@@ -102,32 +96,6 @@ final class LogCursor implements BatchCursor {
   @Override
   public void close() {
     archive.close();
-  }
-
-  /** Finds a model whose batch retention has deleted, which the first segment then repeats. */
-  private Optional<Model> findRepeatedModel(long modelVersion) {
-    List<Model> models = new ArrayList<>();
-    long index = reader.getFirstIndex();
-    long limit = index + MAX_CONTEXT_DISTANCE;
-    for (;
-        models.isEmpty() && index < limit && readEntry(reader, index, scannedEntry);
-        index = reader.getEntryIndex() + 1) {
-      scannedEntry.visitControlRecords(
-          (buffer, offset, length) -> {
-            if (MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length)
-                == ModelRecordDecoder.TEMPLATE_ID) {
-              var record =
-                  new ModelRecordDecoder()
-                      .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
-              if (record.modelVersion() == modelVersion) {
-                var content = new UnsafeBuffer();
-                record.wrapModel(content);
-                models.add(Model.decode(content, 0, content.capacity()));
-              }
-            }
-          });
-    }
-    return models.stream().findFirst();
   }
 
   private boolean scanFrom(long firstIndex) {

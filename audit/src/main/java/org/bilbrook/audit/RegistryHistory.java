@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.bilbrook.log.LogReader;
+import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.Snapshot;
@@ -64,7 +65,7 @@ final class RegistryHistory implements AutoCloseable {
     registry = FirmRegistry.NOT_LOADED;
     Arrays.fill(ownersByGateway, null);
     long segmentStart = index - index % LogFiles.SEGMENT_LENGTH;
-    applyEntries(segmentStart, index, segmentStart + LogCursor.MAX_CONTEXT_DISTANCE);
+    applyEntries(segmentStart, index, segmentStart + BatchArchive.MAX_CONTEXT_DISTANCE);
     // Release 0.1.0 logged the registry only when it changed.
     if (!registry.isLoaded()) {
       LogFiles.SNAPSHOT_NAMES.forEach(this::applySnapshot);

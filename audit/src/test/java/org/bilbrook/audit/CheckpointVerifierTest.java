@@ -61,6 +61,7 @@ class CheckpointVerifierTest {
             0,
             2,
             Set.of("replica-1"),
+            Set.of("replica-1"),
             Map.of(1L, 15L),
             Optional.empty()),
         verifyFile());

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.CorruptLogException;
+import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.log.replica.LogDirectory;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
@@ -127,7 +128,7 @@ class HistorySearchTest {
 
   @Test
   void namesFirmFromLaterRegistryIfSourceHasNoEarlierOne() {
-    appendEntriesUntil(LogCursor.MAX_CONTEXT_DISTANCE / ENTRY_LENGTH + 10);
+    appendEntriesUntil(BatchArchive.MAX_CONTEXT_DISTANCE / ENTRY_LENGTH + 10);
     appendEntry(40);
 
     LoggedOutcome.Refusal refusal = findRefusals(5).getFirst();

@@ -10,6 +10,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -115,11 +116,11 @@ final class FeedPrinter {
   }
 
   /** Prints a batch's events as JSON Lines. */
-  void printEvents(BatchView batch) throws IOException {
-    for (MarketEvent event : batch.decodeEvents()) {
+  void printEvents(List<MarketEvent> events, long batchNumber) throws IOException {
+    for (MarketEvent event : events) {
       var line =
           new StringBuilder("{\"event\":\"").append(event.kind().name().toLowerCase(Locale.ROOT));
-      line.append("\",\"batch\":").append(batch.getBatchNumber());
+      line.append("\",\"batch\":").append(batchNumber);
       line.append(",\"utc\":\"")
           .append(Instant.ofEpochSecond(0, event.utcNs()))
           .append("\",\"utc_ns\":")
@@ -184,6 +185,13 @@ final class FeedPrinter {
         endLine();
       }
     }
+    flushLines();
+  }
+
+  /** Prints and flushes an order of the ordering feed, which has no payload or cancel-only mark. */
+  void printOrdering(BatchView batch, int index) throws IOException {
+    appendFields(batch, index, true);
+    endLine();
     flushLines();
   }
 

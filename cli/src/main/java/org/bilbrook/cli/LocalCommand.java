@@ -75,7 +75,7 @@ final class LocalCommand implements Callable<Integer> {
         createCluster(ports);
       } else {
         new CertificateAuthority(new CertificateStore(ClusterConfig.load(clusterFile)))
-            .addMissingReceiptKeys();
+            .renewOutdatedCertificates();
       }
       runCluster();
     }

@@ -185,8 +185,8 @@ final class TailCommand implements Callable<Integer> {
         if (completion.isDone()) {
           return;
         }
-        if (isPrintingEvents && delivery.getStartIndex() == 0) {
-          printer.printEvents(batch);
+        if (isPrintingEvents) {
+          printer.printEvents(delivery.getEvents(), batch.getBatchNumber());
         }
         printer.printDelivery(delivery, toSequence);
       } catch (IOException e) {

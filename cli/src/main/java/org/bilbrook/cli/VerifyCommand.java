@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
     exitCodeList = {
       "0:the order matches",
       "1:there is a difference, or the recording was edited",
-      "2:unreadable, incomplete or partly unsigned input"
+      "2:unreadable, incomplete or partly unsigned input, or a signer of unknown role"
     })
 final class VerifyCommand implements Callable<Integer> {
   @Parameters(
@@ -60,7 +60,9 @@ final class VerifyCommand implements Callable<Integer> {
       names = "--signers",
       split = ",",
       paramLabel = "NODE",
-      description = "The replicas that may sign a recording; default: any certificate of the CA.")
+      description =
+          "The replicas that may sign a recording; default: any whose certificate has the role"
+              + " replica.")
   private List<String> acceptedSigners = new ArrayList<>();
 
   @Option(
@@ -127,20 +129,24 @@ final class VerifyCommand implements Callable<Integer> {
     if (entriesInDoubt.isPresent()) {
       throw new IOException(source + " is only partly verified, because " + entriesInDoubt.get());
     }
-    printRecords(range);
+    printRecords(range, signatures.filter(CheckpointVerifier.Result::isOrderingOnly).isPresent());
     return 0;
   }
 
   /** Prints the lines of a replay by {@code tail}. */
-  private void printRecords(SequenceRange verified) throws IOException {
+  private void printRecords(SequenceRange verified, boolean isOrderingOnly) throws IOException {
     for (long sequence : shownSequences) {
       if (sequence < verified.first() || sequence >= verified.next()) {
         throw new IllegalArgumentException("--show " + sequence + " is not among " + verified);
       }
       var recorded = RecordedBatch.readBatch(source, sequence);
       int index = (int) (sequence - recorded.batch().getFirstSequence());
-      new FeedPrinter(FeedPrinter.Format.JSONL, System.out)
-          .printRecords(recorded.batch(), recorded.results(), index, index + 1, true);
+      var printer = new FeedPrinter(FeedPrinter.Format.JSONL, System.out);
+      if (isOrderingOnly && index < recorded.batch().getOrderCount()) {
+        printer.printOrdering(recorded.batch(), index);
+      } else {
+        printer.printRecords(recorded.batch(), recorded.results(), index, index + 1, true);
+      }
     }
   }
 
@@ -181,6 +187,11 @@ final class VerifyCommand implements Callable<Integer> {
       throw new IOException(
           "the last %,d batches of %s are unsigned: its recorder still runs or was killed, or they were edited"
               .formatted(result.unsignedBatchCount(), source));
+    }
+    if (acceptedSigners.isEmpty() && !result.unprovenSignerNames().isEmpty()) {
+      throw new IOException(
+          "the certificates of %s state no role, as those of 0.4.0 do, so they may not be replicas'. Ask the exchange for its replicas' names, and pass those as --signers"
+              .formatted(result.unprovenSignerNames()));
     }
   }
 

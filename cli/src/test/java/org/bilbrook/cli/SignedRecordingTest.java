@@ -25,6 +25,7 @@ import java.util.zip.CRC32;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.local.LocalCluster;
+import org.bilbrook.protocol.feed.Checkpoint;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRole;
@@ -101,6 +102,7 @@ class SignedRecordingTest {
     assertOutput(0, "Verified 1 orders", "verify", recording, "--ca", getFile("fund"));
     assertOutput(0, "and 1 private results", "verify", recording);
     assertOutput(0, output, "verify", recording, "--show=2,3");
+    assertFalse(runSuccessfully("verify", recording, "--show=1").contains("\"payload\""));
     replaceText(recording, "FILL 5", "FILL 9");
     assertOutput(1, "private result 2 does not have the commitment", "verify", recording);
   }
@@ -123,6 +125,25 @@ class SignedRecordingTest {
 
     assertOutput(0, "an edit is not detected", "verify", recording);
     assertOutput(2, "are unsigned", "verify", recording, "--ca", getFile("trader"));
+  }
+
+  @Test
+  void signerWithoutRoleMustBeNamed() {
+    Path recording = Path.of("../server/src/test/stored/0.4.0/feed.recording");
+
+    assertOutput(2, "state no role", "verify", recording);
+    assertOutput(
+        0, "No difference", "verify", recording, "--signers=replica-1,replica-2,replica-3");
+  }
+
+  @Test
+  void onlyCertificateOfReplicaStatesThatRole() throws Exception {
+    var store = new CertificateStore(cluster.getConfig());
+    for (String name : List.of("replica-1", "ingress-1", "relay-1", "admin")) {
+      assertEquals(
+          List.of(Checkpoint.ROLE_URI_PREFIX + name.replace("-1", "")),
+          Checkpoint.readRoleUris(store.loadCertificate(name)));
+    }
   }
 
   @Test

@@ -99,7 +99,7 @@ public final class ExampleEngine implements FeedListener {
   @Override
   public synchronized void onBatch(Delivery delivery) {
     BatchView batch = delivery.getBatch();
-    batch.decodeEvents().forEach(market::applyEvent);
+    delivery.getEvents().forEach(market::applyEvent);
     int payloadOffset = batch.getFirstPayloadOffset();
     for (int index = 0; index < batch.getOrderCount(); index++) {
       int length = batch.getPayloadLength(index);

@@ -1,9 +1,12 @@
 package org.bilbrook.client.participant;
 
+import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.bilbrook.client.Endpoint;
 import org.bilbrook.core.ordering.PairProbability;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.protocol.ResultCursor;
 import org.bilbrook.protocol.ResultList;
@@ -26,6 +29,8 @@ public final class Delivery {
   private long hash;
   private boolean isResultsOnly;
   private boolean hasInitialBacklog;
+  private boolean hasEarlierRecord;
+  private List<Endpoint> advertisedRelays = List.of();
   private boolean isLate;
   private long releaseTimeNs;
   private int pathCompensationNs;
@@ -63,6 +68,16 @@ public final class Delivery {
    */
   public BatchView getBatch() {
     return batch;
+  }
+
+  /** Returns the batch's events, unless they precede a record from before the start. */
+  public List<MarketEvent> getEvents() {
+    return startIndex > 0 || hasEarlierRecord ? List.of() : batch.decodeEvents();
+  }
+
+  /** Returns the relays that the service last advertised to this feed. The list is immutable. */
+  public List<Endpoint> getAdvertisedRelays() {
+    return advertisedRelays;
   }
 
   /** Returns whether this feed omits the orders or, with {@code withOrdering}, their payloads. */
@@ -169,8 +184,10 @@ public final class Delivery {
     model = modelInForce;
   }
 
-  void setInitialBacklog(boolean hasBacklog) {
+  void setFeedState(boolean hasBacklog, boolean hasRecordBeforeStart, List<Endpoint> relays) {
     hasInitialBacklog = hasBacklog;
+    hasEarlierRecord = hasRecordBeforeStart;
+    advertisedRelays = relays;
   }
 
   void setView(DirectBuffer records, boolean isResultsOnlyFeed) {

@@ -1,5 +1,7 @@
 package org.bilbrook.client.participant;
 
+import java.util.List;
+import org.bilbrook.client.Endpoint;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.LocateReplyDecoder;
@@ -13,6 +15,9 @@ final class FeedHistory {
 
   final ResultStreams streams;
 
+  /** The relays that the service last advertised, for the deliveries. */
+  List<Endpoint> advertisedRelays = List.of();
+
   /** Below 1 only until the first {@link #onLocated}. */
   private long startSequence;
 
@@ -21,6 +26,9 @@ final class FeedHistory {
 
   /** The first batch that was not released when the start was located, or 0 if unknown. */
   private long locatedEndBatchNumber;
+
+  /** Whether the relay has stated that the next batch has a record before the start. */
+  private boolean hasEarlierRecord;
 
   private boolean hasStarted;
   private boolean hasPredecessor;
@@ -64,6 +72,9 @@ final class FeedHistory {
       streams.readStarts(codec, epoch);
     }
     locatedEndBatchNumber = codec.hasField(endOffset, Long.BYTES) ? reply.endBatchNumber() : 0;
+    hasEarlierRecord =
+        codec.hasField(LocateReplyDecoder.hasEarlierRecordEncodingOffset(), 1)
+            && reply.hasEarlierRecord() != 0;
     onLocated(reply.batchNumber(), reply.sequence());
   }
 
@@ -139,7 +150,8 @@ final class FeedHistory {
     hash = batchHash;
     delivery.setBatch(
         batch, startSequence, batch.getModelVersion() == modelVersion ? model : null, epoch, hash);
-    delivery.setInitialBacklog(hasInitialBacklog());
+    delivery.setFeedState(hasInitialBacklog(), hasEarlierRecord, advertisedRelays);
+    hasEarlierRecord = false;
   }
 
   /** Returns false for the batches without records that a client without events starts after. */

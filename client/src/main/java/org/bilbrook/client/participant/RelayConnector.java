@@ -215,7 +215,9 @@ final class RelayConnector
 
   @Override
   public void onEndpoints(String lines, long receiveTimeNs) {
-    selector.onEndpoints(Endpoint.parseLines(lines), receiveTimeNs);
+    List<Endpoint> endpoints = List.copyOf(Endpoint.parseLines(lines));
+    context.history().advertisedRelays = endpoints;
+    selector.onEndpoints(endpoints, receiveTimeNs);
     advanceDeadline(receiveTimeNs);
   }
 

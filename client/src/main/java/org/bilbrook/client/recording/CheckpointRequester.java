@@ -2,6 +2,7 @@ package org.bilbrook.client.recording;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
@@ -9,6 +10,7 @@ import org.bilbrook.protocol.feed.Checkpoint;
 import org.bilbrook.protocol.feed.CheckpointRequest;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.EndpointsDecoder;
+import org.bilbrook.protocol.sbe.feed.LogonEncoder;
 import org.bilbrook.protocol.sbe.feed.RejectDecoder;
 import org.bilbrook.protocol.sbe.feed.RequestCheckpointEncoder;
 import org.bilbrook.protocol.sbe.feed.SignedCheckpointDecoder;
@@ -33,6 +35,9 @@ final class CheckpointRequester implements ScheduledAgent, ConnectionHandler {
     /** Returns the batches that have no checkpoint, or null. */
     @Nullable CheckpointRequest findUnsignedBatches();
 
+    /** Returns the relays that the feed has learned of, which this connection may never hear of. */
+    List<Endpoint> getAdvertisedRelays();
+
     /** Returns whether no further batch will be recorded. */
     boolean isClosing();
 
@@ -53,7 +58,10 @@ final class CheckpointRequester implements ScheduledAgent, ConnectionHandler {
   private final Recording recording;
   private final FeedCodec codec = new FeedCodec();
   private final TimeoutClock replyClock;
-  private List<Endpoint> endpoints;
+
+  /** From this connection's last {@code Endpoints} message. */
+  private List<Endpoint> changedRelays = List.of();
+
   private int attemptCount;
   private @Nullable Connection connection;
   private @Nullable CheckpointRequest pendingRequest;
@@ -64,7 +72,6 @@ final class CheckpointRequester implements ScheduledAgent, ConnectionHandler {
     this.network = network;
     this.recording = recording;
     tlsMaterial = credentials.createTlsMaterial();
-    endpoints = credentials.relays();
     nextSendTimeNs = network.getClock().nanoTime();
     replyClock = new TimeoutClock(nextSendTimeNs);
   }
@@ -106,8 +113,7 @@ final class CheckpointRequester implements ScheduledAgent, ConnectionHandler {
       source.close(reason);
     } else if (templateId == EndpointsDecoder.TEMPLATE_ID) {
       var message = codec.wrapDecoder(new EndpointsDecoder());
-      List<Endpoint> current = Endpoint.parseLines(FeedCodec.readField(message::endpoints));
-      endpoints = current.isEmpty() ? endpoints : current;
+      changedRelays = Endpoint.parseLines(FeedCodec.readField(message::endpoints));
     } else if (templateId == SignedCheckpointDecoder.TEMPLATE_ID && pendingRequest != null) {
       var checkpoint =
           new Checkpoint(codec.getMessage(), codec.getBodyOffset(), codec.getBodyLength());
@@ -146,12 +152,19 @@ final class CheckpointRequester implements ScheduledAgent, ConnectionHandler {
   }
 
   private Connection openConnection() {
+    // Any of the lists may be out of date.
+    List<Endpoint> endpoints =
+        Stream.of(recording.getAdvertisedRelays(), changedRelays, credentials.relays())
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
     Endpoint endpoint = endpoints.get(Math.floorMod(attemptCount++, endpoints.size()));
     Connection opened =
         network.connect(
             endpoint.toSocketAddress(), Security.forClient(tlsMaterial, endpoint.node()), this);
-    codec.sendMessage(
-        opened::send, codec.encodeLogon(credentials.firm(), credentials.token(), true, false));
+    LogonEncoder logon = codec.encodeLogon(credentials.firm(), credentials.token(), true, false);
+    logon.options().recorder(true);
+    codec.sendMessage(opened::send, logon);
     return opened;
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.participant.Delivery;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.feed.Checkpoint;
@@ -19,12 +20,17 @@ import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes deliveries to a file that {@code bilbrook verify} reads. Its own thread has the exchange
- * sign them about once a second, and appends those checkpoints. Thread-safe.
+ * sign them about once a second, and appends those checkpoints. It logs a warning at the first
+ * request that fails. Thread-safe.
  */
 public final class SignedRecorder implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SignedRecorder.class);
+
   /** Bounds the memory of the digests. A replay that is this far ahead waits for checkpoints. */
   private static final int MAX_UNSIGNED_COUNT = 1 << 18;
 
@@ -45,6 +51,8 @@ public final class SignedRecorder implements Closeable {
   private boolean isOrderingOnly;
   private boolean isClosing;
   private boolean hasFailed;
+  private boolean hasWarned;
+  private List<Endpoint> advertisedRelays = List.of();
   private String lastFailure = "no reply";
 
   /**
@@ -86,6 +94,7 @@ public final class SignedRecorder implements Closeable {
           "batch %d has no model: it has expired, or the feed has topics or lacks withOrdering"
               .formatted(batch.getBatchNumber()));
     }
+    advertisedRelays = delivery.getAdvertisedRelays();
     awaitCheckpoints(MAX_UNSIGNED_COUNT);
     if (isClosing) {
       throw new IOException("the recorder is closed");
@@ -174,6 +183,10 @@ public final class SignedRecorder implements Closeable {
     }
     modelDigest = new byte[0];
     unsignedModelVersion = 0;
+    if (hasWarned) {
+      hasWarned = false;
+      LOGGER.info("The recording is signed again, up to batch {}", range.lastBatchNumber());
+    }
     notifyAll();
   }
 
@@ -189,6 +202,13 @@ public final class SignedRecorder implements Closeable {
     @Override
     public @Nullable CheckpointRequest findUnsignedBatches() {
       return SignedRecorder.this.findUnsignedBatches();
+    }
+
+    @Override
+    public List<Endpoint> getAdvertisedRelays() {
+      synchronized (SignedRecorder.this) {
+        return advertisedRelays;
+      }
     }
 
     @Override
@@ -211,6 +231,14 @@ public final class SignedRecorder implements Closeable {
     public void onFailure(String reason, boolean isFinal) {
       synchronized (SignedRecorder.this) {
         if (!hasFailed) {
+          if (!unsignedDigests.isEmpty() && (isFinal || !hasWarned)) {
+            hasWarned = true;
+            LOGGER.warn(
+                "The recording is unsigned from batch {} on{}: {}",
+                firstUnsignedNumber,
+                isFinal ? "" : "; retrying",
+                reason);
+          }
           lastFailure = reason;
           hasFailed = isFinal;
           SignedRecorder.this.notifyAll();

@@ -1,10 +1,16 @@
 package org.bilbrook.log.archive;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.LogReader;
+import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.sbe.control.MessageHeaderDecoder;
+import org.bilbrook.protocol.sbe.control.ModelRecordDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * has a batch and is valid until the next call.
  */
 public final class BatchArchive implements AutoCloseable {
+  /** A segment's model and registry are repeated after the entries that were then uncommitted. */
+  public static final long MAX_CONTEXT_DISTANCE = 3L * LogFiles.SEGMENT_LENGTH;
+
   /** A power of two, well above the batches that all readers take between two turns of one. */
   private static final int HINT_COUNT = 1 << 14;
 
@@ -31,6 +40,12 @@ public final class BatchArchive implements AutoCloseable {
   private final long[] hintBatchNumbers = new long[HINT_COUNT];
 
   private final long[] hintIndexes = new long[HINT_COUNT];
+
+  /** The last result of {@link #readRepeatedModel}, whose search can read several segments. */
+  private byte @Nullable [] repeatedModel;
+
+  private long repeatedModelVersion;
+  private long repeatedModelFirstIndex = -1;
 
   /** Takes ownership of {@code reader}. */
   public BatchArchive(LogReader reader) {
@@ -84,6 +99,17 @@ public final class BatchArchive implements AutoCloseable {
             && sequence < found.getNextSequence()
         ? found
         : null;
+  }
+
+  /** Returns a model whose batch retention has deleted, if the first segment repeats it. */
+  public byte @Nullable [] readRepeatedModel(long modelVersion) {
+    long firstIndex = reader.getFirstIndex();
+    if (modelVersion != repeatedModelVersion || firstIndex != repeatedModelFirstIndex) {
+      repeatedModel = findRepeatedModel(modelVersion, firstIndex);
+      repeatedModelVersion = modelVersion;
+      repeatedModelFirstIndex = firstIndex;
+    }
+    return repeatedModel;
   }
 
   @Override
@@ -153,6 +179,29 @@ public final class BatchArchive implements AutoCloseable {
       }
     }
     return index;
+  }
+
+  private byte @Nullable [] findRepeatedModel(long modelVersion, long firstIndex) {
+    List<byte[]> models = new ArrayList<>();
+    for (long index = firstIndex;
+        models.isEmpty() && index < firstIndex + MAX_CONTEXT_DISTANCE && readEntry(index);
+        index = reader.getEntryIndex() + 1) {
+      entry.visitControlRecords(
+          (buffer, offset, length) -> {
+            if (MessageSchema.CONTROL_RECORD.readTemplateId(buffer, offset, length)
+                == ModelRecordDecoder.TEMPLATE_ID) {
+              var record =
+                  new ModelRecordDecoder()
+                      .wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
+              if (record.modelVersion() == modelVersion) {
+                byte[] model = new byte[record.modelLength()];
+                record.getModel(model, 0, model.length);
+                models.add(model);
+              }
+            }
+          });
+    }
+    return models.isEmpty() ? null : models.getFirst();
   }
 
   private void storeHint(long batchNumber, long index) {

@@ -14,6 +14,8 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchCipher;
@@ -31,8 +33,18 @@ import org.bilbrook.protocol.FormatException;
  * </pre>
  */
 public final class Checkpoint {
+  /**
+   * With a role, such as {@code replica}, the alternative name that states a certificate's role.
+   */
+  public static final String ROLE_URI_PREFIX = "urn:bilbrook:role:";
+
+  private static final String REPLICA_URI = ROLE_URI_PREFIX + "replica";
+
   /** Names the format version, and keeps the signature from being valid in another protocol. */
   private static final byte[] SIGNATURE_CONTEXT = "bilbrook checkpoint 1".getBytes(US_ASCII);
+
+  /** The tag of {@code uniformResourceIdentifier} in RFC 5280. */
+  private static final Integer URI_NAME_TYPE = 6;
 
   private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final int SIGNED_LENGTH = CheckpointRequest.LENGTH + BatchCipher.DIGEST_LENGTH;
@@ -112,6 +124,18 @@ public final class Checkpoint {
             .generateCertificate(new ByteArrayInputStream(input, offset, length));
   }
 
+  /** Returns the alternative names of {@code certificate} that state a role. */
+  public static List<String> readRoleUris(X509Certificate certificate) throws CertificateException {
+    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+    return names == null
+        ? List.of()
+        : names.stream()
+            .filter(name -> name.get(0).equals(URI_NAME_TYPE))
+            .map(name -> name.get(1).toString())
+            .filter(uri -> uri.startsWith(ROLE_URI_PREFIX))
+            .toList();
+  }
+
   public CheckpointRequest getRange() {
     return range;
   }
@@ -127,24 +151,33 @@ public final class Checkpoint {
   /** Returns the subject of the signer's certificate; valid only if {@link #isSignedUnder}. */
   public String getSignerName() {
     try {
-      return decodeCertificate(bytes, certificateOffset, bytes.length - certificateOffset)
-          .getSubjectX500Principal()
-          .getName()
-          .replaceFirst("^CN=", "");
+      return decodeSigner().getSubjectX500Principal().getName().replaceFirst("^CN=", "");
     } catch (CertificateException e) {
       throw new FormatException("a checkpoint's certificate is malformed: " + e.getMessage());
     }
   }
 
+  /** Returns whether the signer's certificate states the role replica; one of 0.4.0 states none. */
+  public boolean hasReplicaCertificate() {
+    try {
+      return readRoleUris(decodeSigner()).contains(REPLICA_URI);
+    } catch (CertificateException e) {
+      return false;
+    }
+  }
+
   /**
-   * Returns whether the holder of a certificate from {@code caCertificate} has signed this. Expiry
-   * is ignored, because a recording outlives the certificates.
+   * Returns whether the holder of a certificate from {@code caCertificate} has signed this, and
+   * that states no other role than replica. Expiry is ignored, because a recording outlives the
+   * certificates.
    */
   public boolean isSignedUnder(X509Certificate caCertificate) {
     try {
-      X509Certificate signer =
-          decodeCertificate(bytes, certificateOffset, bytes.length - certificateOffset);
+      X509Certificate signer = decodeSigner();
       signer.verify(caCertificate.getPublicKey());
+      if (!readRoleUris(signer).stream().allMatch(REPLICA_URI::equals)) {
+        return false;
+      }
       Signature verifier = Signature.getInstance(SIGNATURE_ALGORITHM);
       verifier.initVerify(signer.getPublicKey());
       verifier.update(SIGNATURE_CONTEXT);
@@ -153,5 +186,16 @@ public final class Checkpoint {
     } catch (GeneralSecurityException e) {
       return false;
     }
+  }
+
+  /** The JDK's parser also accepts PEM, and ignores the bytes after a certificate. */
+  private X509Certificate decodeSigner() throws CertificateException {
+    X509Certificate signer =
+        decodeCertificate(bytes, certificateOffset, bytes.length - certificateOffset);
+    byte[] encoded = signer.getEncoded();
+    if (!Arrays.equals(encoded, 0, encoded.length, bytes, certificateOffset, bytes.length)) {
+      throw new CertificateException("the checkpoint does not end with one certificate in DER");
+    }
+    return signer;
   }
 }

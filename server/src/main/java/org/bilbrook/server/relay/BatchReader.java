@@ -31,6 +31,7 @@ final class BatchReader {
   private DirectBuffer topics = ResultList.NO_RECORDS;
   private @Nullable TopicStarts topicStarts;
   private boolean includesEvents;
+  private boolean hasEarlierRecord;
   private long awaitedBatchNumber = -1;
   private long historyEndBatchNumber = -1;
   private long waitStartNs;
@@ -59,11 +60,17 @@ final class BatchReader {
   /** Makes {@link #locateSequence} return the first batch after the previous record. */
   void setIncludesEvents(boolean value) {
     includesEvents = value;
+    hasEarlierRecord = false;
   }
 
   /** Returns the batch that holds {@code sequence}, or 0 until it is known or after a failure. */
   long locateSequence(long sequence, long nowNs) {
     return pollFetch(0, sequence, nowNs);
+  }
+
+  /** Returns whether the batch that was located with events also holds the previous record. */
+  boolean hasEarlierRecord() {
+    return hasEarlierRecord;
   }
 
   /** Returns where {@code names} start, or null until it is known or after a failure. */
@@ -138,6 +145,7 @@ final class BatchReader {
       history = current.entries;
       historyEndBatchNumber = history.isEmpty() ? -1 : result.nextBatchNumber();
       topicStarts = current.topicStarts;
+      hasEarlierRecord = result.firstSequence() != 0;
       return result.nextBatchNumber();
     }
     boolean isFinal =

@@ -51,6 +51,7 @@ final class ControlConnection implements ConnectionHandler {
   long nextStatusTimeNs;
   boolean isTagRequested;
   boolean isOrderingRequested;
+  boolean isRecorder;
 
   private final WorkerContext context;
   private final ControlConnections owner;

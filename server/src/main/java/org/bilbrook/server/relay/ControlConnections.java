@@ -69,24 +69,35 @@ final class ControlConnections {
     spool = current;
   }
 
-  /** A standby takes no capacity, but is of no use on a worker that would refuse its session. */
+  /**
+   * A standby takes no capacity, but is of no use on a worker that would refuse its session. A
+   * recorder needs no session, and is counted apart, since every feed logs on as a standby.
+   */
   void admitConnection(Connection connection, Firm firm, LogonOptionsDecoder options) {
     var control = new ControlConnection(context, this, connection, firm);
     control.isTagRequested = options.sessionTag();
     control.isOrderingRequested = options.ordering();
+    control.isRecorder = options.recorder();
     connection.setHandler(control);
     connections.add(control);
     long standbyCount =
-        connections.stream().filter(it -> it.session == null && it.firm.id() == firm.id()).count();
+        connections.stream()
+            .filter(
+                it ->
+                    it.session == null
+                        && it.firm.id() == firm.id()
+                        && it.isRecorder == control.isRecorder)
+            .count();
     if (!options.standby()) {
       startSession(control);
     } else if (standbyCount > context.node.settings().maxConnectionsPerFirm()) {
       FirmAcceptor.rejectConnection(
           connection,
           Status.TOO_MANY_CONNECTIONS,
-          "firm %s has %d standby connections to this port"
-              .formatted(firm.name(), standbyCount - 1));
-    } else if (checkAdmission(control)) {
+          "firm %s has %d %s connections to this port"
+              .formatted(
+                  firm.name(), standbyCount - 1, control.isRecorder ? "recorder" : "standby"));
+    } else if ((control.isRecorder && spool != null) || checkAdmission(control)) {
       control.sendStatus(context.node.getMonotonicTimeNs());
       statusQueue.addLast(control);
     }

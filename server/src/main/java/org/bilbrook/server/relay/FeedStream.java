@@ -239,7 +239,8 @@ final class FeedStream {
 
   private void sendLocateReply(long batchNumber, long sequence, DirectBuffer topicSequences) {
     long endBatchNumber = isFromLiveEnd ? batchNumber : spool.getReleasedBatchNumber() + 1;
-    if (writer.writeLocateReply(batchNumber, sequence, endBatchNumber, topicSequences)) {
+    if (writer.writeLocateReply(
+        batchNumber, sequence, endBatchNumber, reader.hasEarlierRecord(), topicSequences)) {
       state = State.IDLE;
     }
   }

@@ -115,14 +115,19 @@ final class FeedWriter {
 
   /** Returns false if the control connection's queue is full. */
   boolean writeLocateReply(
-      long batchNumber, long sequence, long endBatchNumber, DirectBuffer topicSequences) {
+      long batchNumber,
+      long sequence,
+      long endBatchNumber,
+      boolean hasEarlierRecord,
+      DirectBuffer topicSequences) {
     var reply =
         context
             .codec
             .startMessage(new LocateReplyEncoder())
             .batchNumber(batchNumber)
             .sequence(sequence)
-            .endBatchNumber(endBatchNumber);
+            .endBatchNumber(endBatchNumber)
+            .hasEarlierRecord((short) (hasEarlierRecord ? 1 : 0));
     context.codec.appendBody(reply, topicSequences);
     return context.codec.sendMessage(control::send, reply);
   }

@@ -118,6 +118,28 @@ class CheckpointRequestTest {
   }
 
   @Test
+  void signsModelWhoseBatchIsDeleted() {
+    tree.log.repeatModel(6, 1);
+    tree.logCopies.forEach(copy -> copy.firstIndex = 5);
+    var requester = new Requester(FirmRole.PARTICIPANT);
+    var request = new CheckpointRequest(10, 12, 1, false);
+
+    requester.sendRequest(request);
+
+    assertEquals(List.of(request), requester.getVerifiedRanges());
+  }
+
+  @Test
+  void reportsDeletedModelThatNoSegmentRepeatsAsFinal() {
+    tree.logCopies.forEach(copy -> copy.firstIndex = 5);
+    var requester = new Requester(FirmRole.PARTICIPANT);
+
+    requester.sendRequest(new CheckpointRequest(10, 12, 1, false));
+
+    assertEquals(List.of(Status.BEFORE_START), requester.statuses);
+  }
+
+  @Test
   void rejectsASecondOpenRequest() {
     var requester = new Requester(FirmRole.PARTICIPANT);
 

@@ -1,15 +1,20 @@
 package org.bilbrook.server.relay;
 
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
+import org.bilbrook.protocol.sbe.control.MessageHeaderEncoder;
+import org.bilbrook.protocol.sbe.control.ModelRecordEncoder;
 
 /** The committed batches of a simulated cluster; an entry's index is its batch number. */
 final class CommittedLog {
@@ -31,6 +36,31 @@ final class CommittedLog {
     var entry = new UnsafeBuffer(new byte[EntryView.HEADER_LENGTH]);
     EntryView.writeHeader(entry, last.getBatchNumber() + 1, last.getNextSequence(), 0, 0, 0, 0);
     entries.add(entry.byteArray());
+  }
+
+  /** Makes the entry of {@code batchNumber} repeat a model, as the start of a segment does. */
+  void repeatModel(long batchNumber, long modelVersion) {
+    byte[] original = entries.get((int) batchNumber - 1);
+    byte[] model = getBatch(modelVersion).copyModelBytes();
+    var entry = new ExpandableArrayBuffer();
+    entry.putBytes(0, original);
+    int limit =
+        new ModelRecordEncoder()
+            .wrapAndApplyHeader(entry, original.length + Integer.BYTES, new MessageHeaderEncoder())
+            .modelVersion(modelVersion)
+            .putModel(model, 0, model.length)
+            .limit();
+    entry.putInt(original.length, limit - original.length - Integer.BYTES, ByteOrder.LITTLE_ENDIAN);
+    BatchView batch = getBatch(batchNumber);
+    EntryView.writeHeader(
+        entry,
+        batchNumber,
+        batch.getFirstSequence(),
+        0,
+        batch.getLength(),
+        0,
+        limit - original.length);
+    entries.set((int) batchNumber - 1, Arrays.copyOf(entry.byteArray(), limit));
   }
 
   void truncateAfter(long batchNumber) {

@@ -23,6 +23,7 @@ import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.log.archive.BatchArchive;
 import org.bilbrook.protocol.BatchWriter;
+import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.protocol.Model;
 import org.bilbrook.protocol.ResultList;
 import org.bilbrook.server.node.admin.CertificateStore;
@@ -74,6 +75,7 @@ final class SimulatedTree {
   int payloadLength = 32;
   long firstSequence = 1;
   int resultCount;
+  List<MarketEvent> events = List.of();
   long epoch = 1;
   long observedCommitIndex;
   QueuedBatchDistributor leader;
@@ -115,7 +117,7 @@ final class SimulatedTree {
     settings = cluster.getSettings(ReleaseSettings.DEFAULTS);
     forwardingTopology = new LiveTopology(cluster);
     var certificates = new CertificateStore(cluster);
-    tlsMaterial = certificates.loadMaterial("relay-1");
+    tlsMaterial = certificates.loadMaterial("replica-1");
     caCertificate = certificates.loadCertificate(CertificateStore.CA_NAME);
     marketClock = new SwitchableMarketClock(simulation.getClock(), EPOCH_OFFSET_NS);
     for (NodeConfig replica : cluster.getNodes(NodeRole.REPLICA)) {
@@ -247,19 +249,24 @@ final class SimulatedTree {
     long batchNumber = log.getLastBatchNumber() + 1;
     long modelVersion = batchNumber - (batchNumber - 1) % BATCHES_PER_MODEL;
     var buffer = new ExpandableArrayBuffer();
-    BatchWriter writer =
-        new BatchWriter()
-            .startBatch(
-                buffer,
-                0,
-                batchNumber,
-                firstSequence + (batchNumber - 1) * ORDERS_PER_BATCH,
-                modelVersion,
-                modelVersion == batchNumber ? createModel(modelVersion).encode() : new byte[0],
-                getMarketTimeNs(),
-                simulation.getRandom().nextLong(),
-                ORDERS_PER_BATCH - resultCount,
-                resultCount);
+    var encodedEvents = new ExpandableArrayBuffer();
+    int eventsLength = 0;
+    for (MarketEvent event : events) {
+      eventsLength = event.encode(encodedEvents, eventsLength);
+    }
+    var writer = new BatchWriter();
+    writer.setEvents(encodedEvents, 0, eventsLength);
+    writer.startBatch(
+        buffer,
+        0,
+        batchNumber,
+        firstSequence + (batchNumber - 1) * ORDERS_PER_BATCH,
+        modelVersion,
+        modelVersion == batchNumber ? createModel(modelVersion).encode() : new byte[0],
+        getMarketTimeNs(),
+        simulation.getRandom().nextLong(),
+        ORDERS_PER_BATCH - resultCount,
+        resultCount);
     BatchWriter.writeHistoryFields(
         buffer, 0, epoch, batchNumber == 1 ? 0 : log.getBatch(batchNumber - 1).computeHash());
     var payload = new UnsafeBuffer(new byte[payloadLength]);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.participant.BatchDecryptor;
@@ -19,6 +20,7 @@ import org.bilbrook.client.participant.FeedPosition;
 import org.bilbrook.client.participant.FeedState;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
+import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.server.node.release.TopicStarts;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -82,6 +84,24 @@ class SnapshotStartTest {
     assertNull(readFeed(SETTINGS.withStartPosition(positions.get(12))).error);
   }
 
+  /** A batch of topics does not show where the full batch starts. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void omitsEventsThatPrecedeRecordBeforeStart(int startIndex) {
+    var event = new MarketEvent(MarketEvent.Kind.SUSPEND, 1, 7, false);
+    tree.events = List.of(event);
+    tree.runBatches(2);
+    tree.simulation.runFor(SECOND_NS);
+
+    Reader reader =
+        readFeed(
+            SETTINGS
+                .withEvents()
+                .withStartSequence(BATCH_COUNT * ORDERS_PER_BATCH + 1 + startIndex));
+
+    assertEquals(Collections.nCopies(2 - startIndex, event), reader.events);
+  }
+
   private Reader readFeed(ParticipantSettings settings) {
     var reader = new Reader();
     SimulatedNetwork network = tree.simulation.createAnonymousNetwork("reader");
@@ -97,11 +117,13 @@ class SnapshotStartTest {
     final List<FeedPosition> positions = new ArrayList<>();
     final List<Integer> batchCountsAtLiveState = new ArrayList<>();
     final List<Integer> batchCountsAtLiveEnd = new ArrayList<>();
+    final List<MarketEvent> events = new ArrayList<>();
     FeedException error;
 
     @Override
     public void onBatch(Delivery delivery) {
       positions.add(delivery.getPosition());
+      events.addAll(delivery.getEvents());
       if (delivery.isAtLiveEnd()) {
         batchCountsAtLiveEnd.add(positions.size());
       }

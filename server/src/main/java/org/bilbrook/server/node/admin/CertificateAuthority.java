@@ -17,6 +17,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -27,6 +28,8 @@ import java.util.HexFormat;
 import java.util.Objects;
 import javax.security.auth.x500.X500Principal;
 import org.bilbrook.log.storage.FileDisk;
+import org.bilbrook.protocol.feed.Checkpoint;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -77,8 +80,8 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Writes a new key and certificate, whose common name and DNS name are {@code name}. An ingress's
-   * key file also gets the cluster's receipt key.
+   * Writes a new key and certificate, whose common name and DNS name are {@code name}, and which
+   * states its role. An ingress's key file also gets the cluster's receipt key.
    */
   public void issueCertificate(String name) throws IOException {
     issueCertificate(name, CERTIFICATE_VALIDITY);
@@ -100,7 +103,13 @@ public final class CertificateAuthority {
               .addExtension(
                   Extension.subjectAlternativeName,
                   false,
-                  new GeneralNames(new GeneralName(GeneralName.dNSName, name)))
+                  new GeneralNames(
+                      new GeneralName[] {
+                        new GeneralName(GeneralName.dNSName, name),
+                        new GeneralName(
+                            GeneralName.uniformResourceIdentifier,
+                            Checkpoint.ROLE_URI_PREFIX + store.getRoleName(name))
+                      }))
               .addExtension(
                   Extension.authorityKeyIdentifier,
                   false,
@@ -111,9 +120,22 @@ public final class CertificateAuthority {
     }
   }
 
-  /** Renews the certificate of each ingress whose key file precedes commit receipts. */
-  public void addMissingReceiptKeys() throws IOException {
-    for (String name : store.getIngressNames()) {
+  /**
+   * Renews the certificate of each replica that states no role, and of each ingress without a
+   * receipt key.
+   */
+  public void renewOutdatedCertificates() throws IOException {
+    for (String name : store.getNodeNames(NodeRole.REPLICA)) {
+      try {
+        if (Checkpoint.readRoleUris(store.loadCertificate(name)).isEmpty()) {
+          issueCertificate(name);
+        }
+      } catch (CertificateException e) {
+        throw new IOException(
+            store.getCertificateFile(name) + " is malformed: " + e.getMessage(), e);
+      }
+    }
+    for (String name : store.getNodeNames(NodeRole.INGRESS)) {
       if (store.loadReceiptKey(name) == null) {
         issueCertificate(name);
       }
@@ -176,7 +198,8 @@ public final class CertificateAuthority {
         builder
             .build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey))
             .getEncoded();
-    String receiptKeyPem = store.getIngressNames().contains(name) ? loadOrCreateReceiptKey() : "";
+    String receiptKeyPem =
+        store.getNodeNames(NodeRole.INGRESS).contains(name) ? loadOrCreateReceiptKey() : "";
     SecretFiles.writeSecret(
         store.getKeyFile(name), encodePem("PRIVATE KEY", subjectKey.getEncoded()) + receiptKeyPem);
     Path file = store.getCertificateFile(name).toAbsolutePath();

@@ -38,11 +38,11 @@ public final class CertificateStore {
   static final String RECEIPT_KEY_PEM_TYPE = "BILBROOK RECEIPT KEY";
 
   private final Path directory;
-  private final List<String> ingressNames;
+  private final ClusterConfig cluster;
 
   public CertificateStore(ClusterConfig cluster) {
     this.directory = cluster.getDirectory().resolve("certificates");
-    ingressNames = cluster.getNodes(NodeRole.INGRESS).stream().map(NodeConfig::name).toList();
+    this.cluster = cluster;
   }
 
   public Path getCertificateFile(String name) {
@@ -146,8 +146,13 @@ public final class CertificateStore {
     }
   }
 
-  List<String> getIngressNames() {
-    return ingressNames;
+  List<String> getNodeNames(NodeRole role) {
+    return cluster.getNodes(role).stream().map(NodeConfig::name).toList();
+  }
+
+  /** Returns the role that the certificate of {@code name} states. */
+  String getRoleName(String name) {
+    return name.equals(ADMIN_NAME) ? ADMIN_NAME : cluster.getNode(name).role().toString();
   }
 
   public X509Certificate loadCertificate(String name) throws IOException {

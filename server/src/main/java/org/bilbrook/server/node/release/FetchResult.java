@@ -7,7 +7,8 @@ import org.bilbrook.protocol.sbe.feed.Status;
  *
  * @param nextBatchNumber the located batch, or the one after the last that was sent
  * @param reason empty if {@code status} is {@code OK}
- * @param firstSequence the oldest retained sequence number with {@code BEFORE_START}, or else 0
+ * @param firstSequence the oldest retained sequence number with {@code BEFORE_START}; for a start
+ *     with events, the first of a located batch that also holds the previous record; or else 0
  */
 public record FetchResult(Status status, long nextBatchNumber, String reason, long firstSequence) {
   public FetchResult(Status status, long nextBatchNumber, String reason) {

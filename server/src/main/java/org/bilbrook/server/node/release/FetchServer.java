@@ -63,6 +63,12 @@ public final class FetchServer implements Agent {
     /** Returns the bytes to charge for the next batch, or 0 if the source lacks it. */
     int addNextBatch();
 
+    /**
+     * Returns the batch for lack of which {@link #addNextBatch} returned 0, which may be the
+     * model's.
+     */
+    long getMissingBatchNumber();
+
     /** Signs the added batches, or returns null without any. */
     @Nullable Checkpoint signCheckpoint();
   }
@@ -242,7 +248,7 @@ public final class FetchServer implements Agent {
       rateLimit.chargeBytes(SIGNATURE_COST_BYTES, nowNs);
       Checkpoint signed = builder.signCheckpoint();
       if (signed == null) {
-        endRequest(source.explainMissingBatch(nextBatchNumber));
+        endRequest(source.explainMissingBatch(builder.getMissingBatchNumber()));
         return;
       }
       var reply = codec.startMessage(new SignedCheckpointEncoder());

@@ -113,9 +113,7 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
         runSearch(
             () -> {
               FetchResult found = searchSequence(sequence, lastBatchNumber);
-              return includesEvents && found.status() == Status.OK
-                  ? searchEvents(sequence, found)
-                  : found;
+              return includesEvents && found.status() == Status.OK ? searchEvents(sequence) : found;
             });
     return result.status() == Status.BEYOND_END && term.getAsLong() > releasedTerm
         ? FetchResult.createFailure(Status.UNAVAILABLE, "term " + releasedTerm + " has ended")
@@ -131,7 +129,32 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   public FetchServer.CheckpointBuilder startCheckpoint(
       CheckpointRequest request, ReleasePosition released) {
     return signer.startCheckpoint(
-        request, getEpoch(), batchNumber -> readConfirmedBatch(batchNumber, released));
+        request,
+        getEpoch(),
+        batchNumber -> readConfirmedBatch(batchNumber, released),
+        () -> readModel(request, released));
+  }
+
+  /** In an idle market, the model in force outlives its batch. */
+  private byte @Nullable [] readModel(CheckpointRequest request, ReleasePosition released) {
+    BatchView carrier = readConfirmedBatch(request.modelVersion(), released);
+    if (carrier != null) {
+      return carrier.hasModel() ? carrier.copyModelBytes() : null;
+    }
+    // At most one deleted model is in force, so a firm cannot cause one search after another.
+    BatchView first = readConfirmedBatch(request.firstBatchNumber(), released);
+    try {
+      EntryView start = archive.readFirstEntry();
+      return first != null
+              && first.getModelVersion() == request.modelVersion()
+              && start != null
+              && start.getBatchNumber() > request.modelVersion()
+          ? archive.readRepeatedModel(request.modelVersion())
+          : null;
+    } catch (CorruptLogException | UncheckedIOException e) {
+      LOGGER.warn("cannot read model {} for a relay: {}", request.modelVersion(), e.getMessage());
+      return null;
+    }
   }
 
   /** Reads a batch into {@link #current}; null unless it is in the history of {@code released}. */
@@ -211,12 +234,12 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
    * Returns the first batch that ends after the record before {@code sequence}. Once that record is
    * deleted, any number of batches of events may be too.
    */
-  private FetchResult searchEvents(long sequence, FetchResult found) {
+  private FetchResult searchEvents(long sequence) {
     EntryView previous = archive.readBatchWithSequence(sequence - 1);
     if (previous != null) {
       return previous.getNextSequence() == sequence
           ? FetchResult.createSuccess(previous.getBatchNumber() + 1)
-          : found;
+          : new FetchResult(Status.OK, previous.getBatchNumber(), "", previous.getFirstSequence());
     }
     EntryView first = archive.isBackfilling() ? null : archive.readFirstEntry();
     if (first == null || first.getFirstSequence() != sequence) {

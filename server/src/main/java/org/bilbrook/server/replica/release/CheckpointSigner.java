@@ -4,6 +4,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.LinkedHashMap;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.agrona.ExpandableArrayBuffer;
 import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.feed.Checkpoint;
@@ -43,20 +44,31 @@ final class CheckpointSigner {
    * Starts a checkpoint of the history of {@code epoch}.
    *
    * @param reader returns a batch that is known to be committed, or null
+   * @param modelReader returns the model of {@code request}, or null
    */
   FetchServer.CheckpointBuilder startCheckpoint(
-      CheckpointRequest request, long epoch, LongFunction<@Nullable BatchView> reader) {
-    return new Builder(request, epoch, reader);
+      CheckpointRequest request,
+      long epoch,
+      LongFunction<@Nullable BatchView> reader,
+      Supplier<byte @Nullable []> modelReader) {
+    return new Builder(request, epoch, reader, modelReader);
   }
 
   private final class Builder implements FetchServer.CheckpointBuilder {
     private final CheckpointRequest request;
     private final long epoch;
     private final LongFunction<@Nullable BatchView> reader;
+    private final Supplier<byte @Nullable []> modelReader;
     private final MessageDigest digest = Checkpoint.createDigest();
     private long nextBatchNumber;
+    private boolean isModelMissing;
 
-    Builder(CheckpointRequest request, long epoch, LongFunction<@Nullable BatchView> reader) {
+    Builder(
+        CheckpointRequest request,
+        long epoch,
+        LongFunction<@Nullable BatchView> reader,
+        Supplier<byte @Nullable []> modelReader) {
+      this.modelReader = modelReader;
       this.request = request;
       this.epoch = epoch;
       this.reader = reader;
@@ -67,12 +79,13 @@ final class CheckpointSigner {
     public int addNextBatch() {
       int costBytes = CACHED_COST_BYTES;
       if (nextBatchNumber == request.firstBatchNumber() && request.modelVersion() > 0) {
-        BatchView batch = reader.apply(request.modelVersion());
-        if (batch == null || !batch.hasModel()) {
+        byte[] model = modelReader.get();
+        if (model == null) {
+          isModelMissing = true;
           return 0;
         }
-        digest.update(Checkpoint.createDigest().digest(batch.copyModelBytes()));
-        costBytes += batch.getLength();
+        digest.update(Checkpoint.createDigest().digest(model));
+        costBytes += Math.max(model.length, FetchServer.MIN_CHARGED_LENGTH);
       }
       var key = new CacheKey(epoch, nextBatchNumber, request.isOrderingOnly());
       byte[] batchDigest = cachedDigests.get(key);
@@ -91,6 +104,11 @@ final class CheckpointSigner {
       digest.update(batchDigest);
       nextBatchNumber++;
       return costBytes;
+    }
+
+    @Override
+    public long getMissingBatchNumber() {
+      return isModelMissing ? request.modelVersion() : nextBatchNumber;
     }
 
     @Override
