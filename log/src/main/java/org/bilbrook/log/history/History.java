@@ -125,7 +125,7 @@ public final class History implements SegmentReader.Range {
     if (baseNumber == listedBaseNumber) {
       return true;
     }
-    if (tail.getDurablePosition() < tail.getFirstBoundary()) {
+    if (tail.isInstallingSnapshot()) {
       return false;
     }
     olderNumbers.clear();

@@ -274,9 +274,16 @@ public final class LogTail {
     return new LogVersion(terms.getLastTerm(), endPosition);
   }
 
+  /**
+   * Returns whether the writer has yet to store a snapshot, and to set the stale segments aside.
+   */
+  public synchronized boolean isInstallingSnapshot() {
+    return durablePosition < firstBoundary;
+  }
+
   /** Returns the version of the log that is on disk; empty while a snapshot is being installed. */
   public synchronized LogVersion getDurableVersion() {
-    return durablePosition < firstBoundary ? LogVersion.EMPTY : getVersionAt(durablePosition);
+    return isInstallingSnapshot() ? LogVersion.EMPTY : getVersionAt(durablePosition);
   }
 
   /** Returns the version of the log up to {@code boundary}, which must be in memory. */
