@@ -1,6 +1,8 @@
 package org.bilbrook.server.node.time;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Relates market time to the replica hosts' real-time clocks. Market time takes its rate from their
@@ -24,6 +26,13 @@ final class WallClockFollower {
   private static final int AVERAGED_SAMPLE_COUNT = 40;
 
   private final HostClock host;
+
+  /**
+   * By replica index, the slew of market time against that replica's oscillator, whose change is
+   * limited. Market time takes the median, so that no single oscillator carries it along.
+   */
+  private final Map<Integer, Double> limitedSlews = new HashMap<>();
+
   private int replicaCount;
   private long sampleTimeNs;
   private long sampleOffsetNs;
@@ -41,6 +50,7 @@ final class WallClockFollower {
 
   void setReplicaCount(int count) {
     replicaCount = count;
+    limitedSlews.clear();
   }
 
   /** Returns the mean rate of this host's real-time clock against its oscillator, minus 1. */
@@ -83,6 +93,7 @@ final class WallClockFollower {
   void startSteering(double slew, long nowNs) {
     medianSlew = slew;
     steeringStartNs = nowNs;
+    limitedSlews.clear();
   }
 
   /** Returns the reference's {@code mapping} with its slew adjusted after {@code elapsedNs}. */
@@ -104,7 +115,21 @@ final class WallClockFollower {
       return mapping.withSlew(nowNs, targetSlew);
     }
     double maxChange = MAX_SLEW_CHANGE * elapsedNs;
+    limitedSlews.keySet().retainAll(replicas.stream().map(PeerView::index).toList());
+    double[] slews = new double[replicas.size()];
+    for (int index = 0; index < slews.length; index++) {
+      PeerView replica = replicas.get(index);
+      double slew =
+          limitedSlews.getOrDefault(replica.index(), mapping.slew() - replica.rate())
+              + replica.rate();
+      slews[index] = Math.clamp(targetSlew, slew - maxChange, slew + maxChange);
+      limitedSlews.put(replica.index(), slews[index] - replica.rate());
+    }
     return mapping.withSlew(
-        nowNs, Math.clamp(targetSlew, mapping.slew() - maxChange, mapping.slew() + maxChange));
+        nowNs,
+        RobustStatistics.clampToMedian(
+            Math.clamp(targetSlew, mapping.slew() - maxChange, mapping.slew() + maxChange),
+            slews,
+            replicaCount));
   }
 }

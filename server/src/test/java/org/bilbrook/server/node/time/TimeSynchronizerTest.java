@@ -714,6 +714,26 @@ class TimeSynchronizerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 40", "0, 100", "0, 200", "0, -200", "0, 400", "1, 200", "2, -400", "4, 200"})
+  void changeOfOneOscillatorDoesNotChangeRateOfMarketTime(int index, double changePpm) {
+    startNodes();
+    simulation.runFor(12 * SECOND_NS);
+    Node observer = nodes.get(3);
+    long initialErrorNs = observer.getErrorNs();
+    long initialBoundNs = observer.clock.getBoundNs();
+    nodes.get(index).rateError += changePpm * 1e-6;
+    nodes.get(index).originNs -= (long) (simulation.getTimeNs() * changePpm * 1e-6);
+
+    // The smaller the change, the longer the probes take to tell it from noise.
+    simulation.runFor(8 * SECOND_NS);
+    assertEquals(0, (double) (observer.getErrorNs() - initialErrorNs), 400_000);
+    assertRateWithinLimit(10);
+
+    assertAllAgree(50_000);
+    assertTrue(observer.clock.getBoundNs() < 2 * initialBoundNs, "boundNs");
+  }
+
   @Test
   void replicasWithDifferentPeersDoNotAllDeferStartToAnother() {
     long[] boundsNs = {400_000, 300_000, 100_000};
