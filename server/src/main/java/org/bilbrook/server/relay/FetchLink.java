@@ -154,7 +154,7 @@ final class FetchLink implements ConnectionHandler {
       checkpoint = codec.copyBody();
     } else {
       progress.receiveTimeNs = receiveTimeNs;
-      storeBatch(fetch, SpoolEntry.copyKey(codec.wrapDecoder(keyDecoder)));
+      storeBatch(fetch, SpoolEntry.copyKey(SpoolEntry.wrapKey(codec, keyDecoder)));
     }
   }
 

@@ -77,7 +77,8 @@ final class KeyReleaser {
 
   int doWork() {
     TreeKeyDecoder lastKey = spool.getKey(spool.getLastKeyBatchNumber());
-    lastCommitTimeNs = lastKey == null ? 0 : lastKey.commitTimeNs();
+    // The leader may share this host's clock, so only its verified time rules out a jump.
+    lastCommitTimeNs = lastKey == null ? 0 : lastKey.commitTimeNs() - lastKey.unverifiedNs();
     long nowNs = readTimeNs();
     isBusy = false;
     if (!plans.isEmpty()

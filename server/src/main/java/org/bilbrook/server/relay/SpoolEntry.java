@@ -2,6 +2,7 @@ package org.bilbrook.server.relay;
 
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param key wraps a buffer of its own, and is never wrapped again
  */
 record SpoolEntry(long batchNumber, @Nullable TreeKeyDecoder key, @Nullable Ciphertext ciphertext) {
-  /** Returns an immutable copy of {@code key}. */
+  /**
+   * Points {@code decoder} at the last message of {@code codec}, whose last field may be absent.
+   */
+  static TreeKeyDecoder wrapKey(FeedCodec codec, TreeKeyDecoder decoder) {
+    return codec.wrapDecoder(decoder, TreeKeyDecoder.unverifiedNsEncodingOffset());
+  }
+
+  /** Returns an immutable copy of a result of {@link #wrapKey}, in which an absent field is 0. */
   static TreeKeyDecoder copyKey(TreeKeyDecoder key) {
     var buffer = new UnsafeBuffer(new byte[TreeKeyDecoder.BLOCK_LENGTH]);
-    buffer.putBytes(0, key.buffer(), key.offset(), buffer.capacity());
+    buffer.putBytes(
+        0, key.buffer(), key.offset(), Math.min(key.limit() - key.offset(), buffer.capacity()));
     return new TreeKeyDecoder().wrap(buffer, 0, buffer.capacity(), TreeKeyDecoder.SCHEMA_VERSION);
   }
 

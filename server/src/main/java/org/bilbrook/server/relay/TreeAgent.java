@@ -146,7 +146,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   @Override
   public void onTreeMessage(int templateId, FeedCodec codec) {
     if (templateId == TreeKeyDecoder.TEMPLATE_ID) {
-      TreeKeyDecoder key = codec.wrapDecoder(keyDecoder);
+      TreeKeyDecoder key = SpoolEntry.wrapKey(codec, keyDecoder);
       long nowNs = node.getMonotonicTimeNs();
       if (leader.acceptLeader(key.epoch(), key.term(), nowNs)) {
         keys.addKey(key.batchNumber(), codec, nowNs);
@@ -182,7 +182,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
 
   private void onKey(FeedCodec codec) {
     forwardMessage(codec);
-    TreeKeyDecoder key = codec.wrapDecoder(keyDecoder);
+    TreeKeyDecoder key = SpoolEntry.wrapKey(codec, keyDecoder);
     lastKeyBatchNumber = key.batchNumber();
     observedCommitIndex = key.logIndex();
     unreportedKeyCount++;

@@ -17,7 +17,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.BatchCipher;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.feed.FeedCodec;
+import org.bilbrook.protocol.sbe.feed.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.feed.Status;
+import org.bilbrook.protocol.sbe.feed.TreeKeyDecoder;
+import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.relay.RawParticipant.Link;
 import org.bilbrook.server.setup.LocalTopology;
@@ -167,6 +170,39 @@ class EarlyKnowledgeTest {
     assertTrue(
         firstTimeNs >= Math.max(releaseTimeNs - jumpNs, commitTimeNs),
         "leadNs " + (releaseTimeNs - firstTimeNs));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10_000_000, 50_000_000})
+  void keyFromLeaderOnSameHostVerifiesNoJump(long jumpNs) {
+    raw.openFeed(relayPorts.getFirmPort(0));
+    tree.runBatches(10);
+    long batchNumber = tree.log.getLastBatchNumber() + 1;
+    tree.marketClock.setVerifiedTimeNs(tree.getMarketTimeNs());
+    tree.marketClock.advanceTo(tree.getMarketTimeNs() + jumpNs);
+    tree.commitBatch(tree.proposeBatch());
+
+    tree.simulation.runUntil(() -> raw.keyTimesNs.containsKey(batchNumber), SECOND_NS);
+    tree.simulation.runFor(10 * MILLISECOND_NS);
+
+    long leadNs =
+        honest.getDelivery(batchNumber).releaseTimeNs()
+            - (raw.keyTimesNs.get(batchNumber) - jumpNs);
+    assertTrue(leadNs <= tree.settings.spreadTargetNs() / 4, "leadNs " + leadNs);
+  }
+
+  @Test
+  void keyOfPreviousReleaseHasNoUnverifiedTime() {
+    TreeKeyEncoder key = new FeedCodec().startMessage(new TreeKeyEncoder());
+    key.commitTimeNs(7).unverifiedNs(-1);
+    int blockLength = TreeKeyEncoder.unverifiedNsEncodingOffset();
+    new MessageHeaderEncoder().wrap(key.buffer(), 0).blockLength(blockLength);
+    var codec = new FeedCodec();
+    codec.readHeader(key.buffer(), 0, key.offset() + blockLength);
+
+    TreeKeyDecoder copy = SpoolEntry.copyKey(SpoolEntry.wrapKey(codec, new TreeKeyDecoder()));
+
+    assertEquals(List.of(7L, 0L), List.of(copy.commitTimeNs(), copy.unverifiedNs()));
   }
 
   @Test

@@ -9,6 +9,7 @@ final class SwitchableMarketClock implements MarketClock {
   private final MarketClock exactClock;
   private boolean isSynchronized = true;
   private long errorNs;
+  private long verifiedTimeNs = Long.MAX_VALUE;
 
   SwitchableMarketClock(NanoClock monotonicClock, long epochOffsetNs) {
     exactClock = new HostMarketClock(monotonicClock, epochOffsetNs);
@@ -37,6 +38,15 @@ final class SwitchableMarketClock implements MarketClock {
   @Override
   public long getBoundNs() {
     return isSynchronized ? exactClock.getBoundNs() + errorNs : SimulatedTree.SECOND_NS;
+  }
+
+  void setVerifiedTimeNs(long newVerifiedTimeNs) {
+    verifiedTimeNs = newVerifiedTimeNs;
+  }
+
+  @Override
+  public long getVerifiedTimeNs() {
+    return verifiedTimeNs;
   }
 
   @Override

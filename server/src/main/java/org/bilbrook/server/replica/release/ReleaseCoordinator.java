@@ -153,6 +153,7 @@ final class ReleaseCoordinator {
       TreeKeyEncoder key = proposals.removeFirst().encoder;
       key.logIndex(logIndex)
           .commitTimeNs(commitTimeNs)
+          .unverifiedNs(verifiedClock.updateOmittedNs(commitTimeNs, 0))
           .releaseTimeNs(releaseTimeNs)
           .maxLeadNs(schedule.getMaxLeadNs())
           .sendWindowNs(schedule.getSendWindowNs());
