@@ -158,7 +158,9 @@ final class FrameProcessor {
 
   private void processGatewayFrame(GatewaySession session, Frame frame, long receiveTimeNs) {
     // A step of market time precedes the narrowing of its bound, so the bound is read first.
-    long marketBoundNs = marketClock.getBoundNs();
+    // A suspected jump may be a peer's. A larger one of this clock shows in the gateway's probes.
+    long marketBoundNs =
+        Math.min(marketClock.getBoundNs(), marketClock.getTrackedBoundNs() + maxWindowNs);
     long marketTimeNs = marketClock.toMarketTimeNs(receiveTimeNs);
     Probe probe = frame.probe;
     // The frames of one write repeat one probe.
@@ -170,8 +172,11 @@ final class FrameProcessor {
       clocks.advanceTo(marketTimeNs, marketBoundNs);
       session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
       long queueDelayNs = receiveTimeNs - network.getArrivalTimeNs(receiveTimeNs);
-      session.estimator.addProbe(
-          probe, probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs), marketBoundNs);
+      long arrivalTimeNs = probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs);
+      session.estimator.addProbe(probe, arrivalTimeNs, marketBoundNs);
+      // A jump of more than three windows puts every gateway's clock out of range.
+      session.jumpAllowance.recordProbe(
+          probe, arrivalTimeNs, marketClock.getVerifiedTimeNs(), 4 * maxWindowNs);
       long maxRoundTripNs = 2 * session.pace.transitNs + settings.slackNs();
       session.window.recordEcho(probe.getEchoNs(), marketTimeNs - queueDelayNs - maxRoundTripNs);
       long leadNs = probe.getReadingNs() - session.estimator.getCorrectionNs() - marketTimeNs;

@@ -21,6 +21,7 @@ final class GatewaySession {
   final GatewayLimits limits;
   final GatewayClockEstimator estimator;
   final ClockRangeCheck rangeCheck = new ClockRangeCheck();
+  final JumpAllowance jumpAllowance = new JumpAllowance();
   final GatewayWindow window;
   final SessionPace pace;
   final Handover handover = new Handover();

@@ -312,7 +312,8 @@ final class OrderAdmission {
     floorOffsetNs = isLogonBacklog ? sequenceOffsetNs : Math.max(floorOffsetNs, sequenceOffsetNs);
     long jitterExtentNs = session.estimator.getJitterExtentNs();
     boolean isRaised = minOffsetNs < floorOffsetNs || frame.maxInversionNs > jitterExtentNs;
-    long boundNs = session.estimator.getBoundNs() + handoverBoundNs;
+    long boundNs =
+        session.estimator.getBoundNs() + session.jumpAllowance.getAllowanceNs() + handoverBoundNs;
     long baseOffsetNs = 0;
     if (isRaised) {
       // The stamps may be honest and submitted late, so the bound covers the distance moved. An old

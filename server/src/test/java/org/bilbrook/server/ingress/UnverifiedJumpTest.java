@@ -1,0 +1,107 @@
+package org.bilbrook.server.ingress;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.bilbrook.core.clock.Probe;
+import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An ingress's clock jumps while no other host answers its time probes. */
+class UnverifiedJumpTest {
+  private final OrderEntryFixture fixture = new OrderEntryFixture(1);
+  private SimulatedGateway gateway;
+  private long jumpNs;
+  private long lastAnswerTimeNs = Long.MAX_VALUE;
+
+  /** Without a report, only the causal bracket bounds an order's time. */
+  @BeforeEach
+  void startTrading() {
+    fixture.workerNetworks[0].close();
+    fixture.startWorker(0, 1, new IngressClock());
+    gateway = fixture.logOn(0);
+    gateway.reportedBoundNs = Probe.NO_BOUND;
+    gateway.setOrderRate(1000);
+    fixture.runMilliseconds(4000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {900, 1800, 3000, -900, -1800})
+  void declaredBoundCoversJump(long jumpUs) {
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    jumpNs = jumpUs * 1000;
+    gateway.setOrderRate(0);
+    Map<Long, Long> trueTimesNs = new HashMap<>();
+    while (trueTimesNs.size() < 300) {
+      trueTimesNs.put(gateway.submitOrder(0), fixture.marketClock.getTimeNs());
+      fixture.runMilliseconds(1);
+    }
+    fixture.drainAndVerify();
+
+    List<Committed> orders =
+        fixture.leader.readFeed().stream().filter(it -> trueTimesNs.containsKey(it.tag())).toList();
+    assertTrue(orders.size() > 290, "order count " + orders.size());
+    for (Committed order : orders) {
+      long errorNs = order.correctedTimeNs() - trueTimesNs.get(order.tag());
+      assertTrue(Math.abs(errorNs) <= order.declaredBoundNs(), order + ", errorNs " + errorNs);
+    }
+  }
+
+  @Test
+  void missingAnswersAloneWidenNoBound() {
+    int initialBoundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
+
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    fixture.runMilliseconds(300);
+
+    int boundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
+    assertEquals(initialBoundNs, boundNs, initialBoundNs / 2.0);
+  }
+
+  private final class IngressClock implements MarketClock {
+    @Override
+    public long getTimeNs() {
+      return fixture.marketClock.getTimeNs() + jumpNs;
+    }
+
+    @Override
+    public long getBoundNs() {
+      return 0;
+    }
+
+    @Override
+    public long getVerifiedTimeNs() {
+      return Math.min(lastAnswerTimeNs, fixture.marketClock.getTimeNs() - 5_000_000);
+    }
+
+    @Override
+    public boolean isSynchronized() {
+      return true;
+    }
+
+    @Override
+    public boolean isDoubtful() {
+      return false;
+    }
+
+    @Override
+    public long getUtcOffsetNs() {
+      return 0;
+    }
+
+    @Override
+    public long toMarketTimeNs(long monotonicNs) {
+      return fixture.marketClock.toMarketTimeNs(monotonicNs) + jumpNs;
+    }
+
+    @Override
+    public void advanceTo(long floorNs) {}
+  }
+}
