@@ -10,10 +10,10 @@ that a deterministic gate closure needed a gateway of its own that sends the tim
 | Question | Options | Choice |
 |---|---|---|
 | Where is an event? | A record, or a section of the batch | A section. A record would shift every sequence number that programs compute |
-| How is it announced exactly once? | A queue of events, or the difference between two states | The difference. Replicas derive what was announced from the batches, so a new leader needs nothing else. A change that is undone before the next batch is not announced |
+| How is it announced exactly once? | A queue of events, or the difference between two states | The difference. Replicas derive what was announced from the batches, so a new leader needs nothing else. A change that could be undone before the next batch [is queued](bugs/undone-change-is-not-announced.md) |
 | Before or after the batch's records? | | Before, so that `resume` can share a batch with the first orders. `halt` waits until no accepted order is left |
 | What names a firm? | Its name, or its gateways | One event for each gateway. The feed never names a firm |
-| Which time? | The leader's clock, or the batch's base time | The base time, which no later order precedes |
+| Which time? | The leader's clock, or the batch's base time | The base time, [less the largest penalty](bugs/order-precedes-time-event.md) |
 | Time in a halt? | | None. A halted log must stay unchanged, or every participant would be ahead of its backup |
 | Does a batch of events carry a changed model? | | Only the first of a leadership. With 600 gateways a model has 87 KB, twice a second |
 

@@ -99,5 +99,6 @@
   </sbe:message>
   <sbe:message name="AnnouncedStateRecord" id="92" sinceVersion="4" description="Only in a snapshot: market events that rebuild what the feed has announced">
     <data name="events" id="1" type="bytes"/>
+    <data name="queuedEvents" id="2" type="bytes" description="Those that the next batch starts with. A record of 0.4.0 ends before this field"/>
   </sbe:message>
 </sbe:messageSchema>

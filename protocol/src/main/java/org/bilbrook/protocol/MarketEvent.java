@@ -12,7 +12,7 @@ import org.agrona.MutableDirectBuffer;
  * records of its batch. It is encoded as a u8 kind, a u8 allowsCancels, a u16 gatewayId and an i64
  * utcNs.
  *
- * @param utcNs the batch's base time in UTC. No later order is sequenced with an earlier time
+ * @param utcNs a UTC time that no order of this or a later batch precedes
  * @param gatewayId for a change of a firm, one of its gateways, each of which gets an event; else 0
  * @param allowsCancels whether a suspended firm's cancel-only orders are still accepted
  */

@@ -128,7 +128,11 @@ final class EntryWriter {
   }
 
   /** Writes the header, and returns the entry's length. */
-  int finishEntry(long marketTimeNs, long utcOffsetNs) {
+  int finishEntry(long marketTimeNs, EventWriter events) {
+    long utcOffsetNs = events.selectUtcOffsetNs(marketTimeNs);
+    if (events.selectUtcOffsetNs(merger.getMinCorrectedTimeNs()) > utcOffsetNs) {
+      utcOffsetNs = events.selectUtcOffsetNs(findMinTimeNs(marketTimeNs));
+    }
     EntryView.writeHeader(
         entry,
         nextBatchNumber,
@@ -147,5 +151,14 @@ final class EntryWriter {
       nextSequence += merger.getRecordCount();
     }
     return limit;
+  }
+
+  /** Returns the earliest time of the current entry, which is written at {@code marketTimeNs}. */
+  private long findMinTimeNs(long marketTimeNs) {
+    long minTimeNs = marketTimeNs;
+    for (int index = 0; batchLength > 0 && index < batch.getOrderCount(); index++) {
+      minTimeNs = Math.min(minTimeNs, batch.getCorrectedTimeNs(index));
+    }
+    return minTimeNs;
   }
 }

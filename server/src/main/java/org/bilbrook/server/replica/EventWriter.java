@@ -27,17 +27,27 @@ final class EventWriter implements OrderMerger.EventSource {
     isLogConfirmed = isConfirmed;
   }
 
+  /** Follows the commit of an entry. */
+  void onEntryApplied() {
+    announced.applyCommittedState(state.getRegistry(), state.getTradingDecision());
+  }
+
+  /**
+   * Returns the UTC offset to log with times from {@code minTimeNs} on. After a backward step of
+   * the hosts' clocks, those times stay at the last {@code time} event until UTC has caught up.
+   */
+  long selectUtcOffsetNs(long minTimeNs) {
+    return Math.max(clock.getUtcOffsetNs(), announced.getLastTimeNs() - minTimeNs);
+  }
+
   @Override
   public int writeEvents(
-      MutableDirectBuffer buffer, long baseTimeNs, boolean hasRecords, boolean hasOrders) {
+      MutableDirectBuffer buffer, long minTimeNs, boolean hasRecords, boolean hasOrders) {
     HaltCause cause = halt.findCause();
-    if (!hasRecords && (!isLogConfirmed || cause == HaltCause.RESTORE || baseTimeNs == 0)) {
+    if (!hasRecords && (!isLogConfirmed || cause == HaltCause.RESTORE || minTimeNs <= 0)) {
       return 0;
     }
     return announced.writeChanges(
-        buffer,
-        baseTimeNs + clock.getUtcOffsetNs(),
-        cause != null && !hasOrders,
-        state.getRegistry());
+        buffer, minTimeNs + clock.getUtcOffsetNs(), cause != null && !hasOrders);
   }
 }

@@ -10,7 +10,7 @@ import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.bilbrook.server.node.release.BatchDistributor;
-import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.time.VerifiedClock;
 import org.bilbrook.server.replica.merge.ModelUpdater;
 import org.bilbrook.server.replica.merge.OrderMerger;
 import org.bilbrook.server.replica.merge.PublishableModel;
@@ -73,6 +73,7 @@ final class Leadership {
   private final DocumentChanger documents;
   private final HaltSwitch halt;
   private final EventWriter events;
+  private final VerifiedClock verifiedClock;
   private final TopologyLog topology;
   private final ReplicatedState state;
   private final SequencerCounters counters;
@@ -130,6 +131,7 @@ final class Leadership {
                 state.getStreams().copyTable(), state::resolveRecipient, services.random()));
     events = new EventWriter(state, halt, services.marketClock());
     merger.setEventSource(events);
+    verifiedClock = new VerifiedClock(services.marketClock());
     state.getSplitTieSeed().ifPresent(merger::continueSplitTie);
     dispatcher = new OutcomeDispatcher(state, sessions);
     sources =
@@ -208,6 +210,7 @@ final class Leadership {
     committedHorizonNs = committed.getHorizonNs();
     proposals.onEntryCommitted(index);
     dispatcher.onEntryApplied(committed);
+    events.onEntryApplied();
     if (committed.hasBatch()) {
       distributor.onCommitted(committed.getBatchNumber(), index);
       tracer.recordCommit(committed.getBatchNumber(), services.marketClock().getTimeNs());
@@ -265,6 +268,7 @@ final class Leadership {
 
   /** Runs the periodic duties: eviction, model changes, halts and deferred outcomes. */
   void runTimers(long nowNs, IntPredicate hasConnected, boolean isLogConfirmed) {
+    verifiedClock.pollTimeNs();
     if (proposals.hasCapacity()) {
       sources.recordReadyCycle();
     }
@@ -380,8 +384,8 @@ final class Leadership {
     }
     if (writer.writeControlRecords(halt, histories, document, topology)
         || proposals.hasReleaseActions()) {
-      MarketClock clock = services.marketClock();
-      entryLength = writer.finishEntry(clock.getTimeNs(), clock.getUtcOffsetNs());
+      long timeNs = Math.max(verifiedClock.pollTimeNs(), merger.getHorizonNs());
+      entryLength = writer.finishEntry(timeNs, events);
       allSources.forEach(source -> proposals.addReleaseAction(createProgressReport(source)));
       proposals.addProposal(writer.getLastBatchNumber(), writer.getBatchLength() > 0);
     } else if (!proposals.hasUncommittedEntries()) {

@@ -38,6 +38,9 @@ final class SequencerFixture implements BatchDistributor {
   /** Unless this is 0, the leader has no market time, and its clock has this error. */
   long unsynchronizedErrorNs;
 
+  /** UTC minus market time. */
+  long utcOffsetNs;
+
   private final HostMarketClock marketClock;
   private SimulatedNetwork network;
   private long committedBatchNumber;
@@ -238,7 +241,7 @@ final class SequencerFixture implements BatchDistributor {
 
     @Override
     public long getUtcOffsetNs() {
-      return marketClock.getUtcOffsetNs();
+      return utcOffsetNs;
     }
 
     @Override

@@ -9,11 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.bilbrook.protocol.RefusalReason;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node's monotonic clock jumps, so that it has no market time for a while. */
@@ -170,6 +172,52 @@ class LostMarketTimeTest {
     run.runForMs(200);
 
     run.assertPromisesKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1500, 60_000})
+  void jumpOfBothClocksOfAnotherHostRefusesNoOrder(long stepMs) {
+    for (String name : List.of("relay-1", "relay-2")) {
+      stepNodeClock(name, stepMs * MILLISECOND_NS);
+      findNode(name).setClockOffsetNs(stepMs * MILLISECOND_NS);
+      run.runForMs(203);
+    }
+
+    assertEquals(0, countRefusals());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 0", "600000, 0", "600000, 4000"})
+  void jumpOfLeaderWithoutSessionsMovesNoOtherNode(long stepMs, long dropDurationMs) {
+    run.cluster.gateways.forEach(GatewayHost::crash);
+    for (String name : List.of("ingress-1", "ingress-2")) {
+      findNode(name).crash();
+      findNode(name).start();
+    }
+    run.runForMs(3000);
+    if (dropDurationMs > 0) {
+      dropTimeProbes();
+      run.runForMs(dropDurationMs);
+    }
+    ReplicaHost leader = run.findLeader();
+    ServiceHost observer = findNode("relay-1");
+    long offsetNs = observer.getMarketClock().getTimeNs() - run.simulation.getTimeNs();
+
+    leader.stepMonotonicClock(stepMs * MILLISECOND_NS);
+    leader.setClockOffsetNs(stepMs * MILLISECOND_NS);
+    run.runForMs(3);
+    leader.crash();
+    run.cluster.services.forEach(host -> run.simulation.setDroppedPort(host.name, -1));
+    run.runForMs(3000);
+
+    long timeNs = observer.getMarketClock().getTimeNs() - run.simulation.getTimeNs();
+    assertEquals(0, (double) (timeNs - offsetNs), MILLISECOND_NS);
+  }
+
+  private void dropTimeProbes() {
+    for (ServiceHost host : run.cluster.services) {
+      run.simulation.setDroppedPort(host.name, host.config.ports().getTimePort(host.config.role()));
+    }
   }
 
   private void runUntilNextCommit() {

@@ -24,6 +24,15 @@ public interface MarketClock {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * Returns the latest time that this node may log as a horizon without an ingress's time. Unlike
+   * {@link #getVerifiedTimeNs}, it stands still while no other host's clock is tracked, unless a
+   * majority of the replicas share this clock.
+   */
+  default long getMaxHorizonNs() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns whether this node follows the common market time. Until then it must not use it. */
   boolean isSynchronized();
 

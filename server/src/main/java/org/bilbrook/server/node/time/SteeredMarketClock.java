@@ -25,6 +25,7 @@ final class SteeredMarketClock implements MarketClock {
   private volatile long boundNs = UNSYNCHRONIZED_BOUND_NS;
   private volatile long jumpBoundNs;
   private volatile long verifiedTimeNs = Long.MAX_VALUE;
+  private volatile long maxHorizonNs;
   private volatile long utcOffsetNs;
   private volatile long utcTimeMs;
 
@@ -62,6 +63,11 @@ final class SteeredMarketClock implements MarketClock {
   @Override
   public long getVerifiedTimeNs() {
     return verifiedTimeNs;
+  }
+
+  @Override
+  public long getMaxHorizonNs() {
+    return maxHorizonNs;
   }
 
   @Override
@@ -141,6 +147,10 @@ final class SteeredMarketClock implements MarketClock {
 
   void setVerifiedTimeNs(long newVerifiedTimeNs) {
     verifiedTimeNs = newVerifiedTimeNs;
+  }
+
+  void setMaxHorizonNs(long newMaxHorizonNs) {
+    maxHorizonNs = newMaxHorizonNs;
   }
 
   void setUtcOffsetNs(long newUtcOffsetNs) {

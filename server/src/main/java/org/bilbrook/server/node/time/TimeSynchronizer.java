@@ -91,6 +91,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
   private @Nullable ReferenceEstimate directEstimate;
   private NodeTime ownTime;
   private boolean hasReportedSpread;
+  private boolean isKernelSharedByMajority;
   private volatile int referenceIndex = -1;
   private volatile int peerCount;
 
@@ -160,10 +161,10 @@ public final class TimeSynchronizer implements ScheduledAgent {
     }
     clock.setJumpBoundNs(mesh.computeJumpBoundNs(nowNs));
     if (clock.isSynchronized()) {
+      long verifiedTimeNs = clock.toMarketTimeNs(Math.max(startTimeNs, mesh.getVerifiedTimeNs()));
       clock.setVerifiedTimeNs(
-          unverifiedUpdateCount < MAX_UNVERIFIED_UPDATE_COUNT
-              ? clock.toMarketTimeNs(Math.max(startTimeNs, mesh.getVerifiedTimeNs()))
-              : Long.MAX_VALUE);
+          unverifiedUpdateCount < MAX_UNVERIFIED_UPDATE_COUNT ? verifiedTimeNs : Long.MAX_VALUE);
+      clock.setMaxHorizonNs(isKernelSharedByMajority ? Long.MAX_VALUE : verifiedTimeNs);
     }
     return mesh.sendDueProbes(ownTime, nowNs);
   }
@@ -212,6 +213,8 @@ public final class TimeSynchronizer implements ScheduledAgent {
     referenceIndex = reference == null ? -1 : reference.index();
     directEstimate = null;
     updateMajorityBound(replicas, nowNs);
+    isKernelSharedByMajority =
+        replicas.stream().filter(PeerView::isKernelShared).count() > replicaCount / 2;
     long remotePeerCount = peers.stream().filter(it -> !it.isKernelShared()).count();
     unverifiedUpdateCount = remotePeerCount > 0 ? 0 : unverifiedUpdateCount + 1;
     if (mesh.countClockJumps(PeerLink.JumpSource.OWN, nowNs) > remotePeerCount

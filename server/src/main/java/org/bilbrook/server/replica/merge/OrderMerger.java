@@ -34,10 +34,11 @@ public final class OrderMerger {
     /**
      * Writes the events at offset 0, and returns their length. Any event makes a batch.
      *
+     * @param minTimeNs the earliest corrected time of an order from this batch on, under this model
      * @param hasOrders whether an accepted order is in this batch or waits for a later one
      */
     int writeEvents(
-        MutableDirectBuffer buffer, long baseTimeNs, boolean hasRecords, boolean hasOrders);
+        MutableDirectBuffer buffer, long minTimeNs, boolean hasRecords, boolean hasOrders);
   }
 
   private static final byte[] NO_MODEL = new byte[0];
@@ -80,6 +81,7 @@ public final class OrderMerger {
   private long modelVersion;
   private long scanNumber;
   private int maxPayloadLength;
+  private int maxPenaltyNs;
   private int listedCount;
   private int orderCount;
   private int recordCount;
@@ -122,6 +124,7 @@ public final class OrderMerger {
     unpublishedModel = newModel.encoded();
     times.setModel(model);
     Arrays.setAll(penaltiesNs, model::getPenaltyNs);
+    maxPenaltyNs = Arrays.stream(penaltiesNs).max().orElseThrow();
     Arrays.setAll(
         movementsNs,
         id ->
@@ -131,6 +134,13 @@ public final class OrderMerger {
   /** Returns the time from which an order can still be sequenced without clamping. */
   public long getMinOpenTimeNs() {
     return times.getHorizonNs() + model.getMaxEarlyShiftNs();
+  }
+
+  /**
+   * Returns a time that no order of the last batch precedes, since each is a key less a penalty.
+   */
+  public long getMinCorrectedTimeNs() {
+    return times.getBaseTimeNs() - maxPenaltyNs;
   }
 
   public long getHorizonNs() {
@@ -338,7 +348,8 @@ public final class OrderMerger {
     long baseTimeNs = times.getBaseTimeNs();
     boolean hasRecords = recordCount + sessionEndCount > 0;
     int eventsLength =
-        eventSource.writeEvents(events, baseTimeNs, hasRecords, orderCount > 0 || hasOrders());
+        eventSource.writeEvents(
+            events, getMinCorrectedTimeNs(), hasRecords, orderCount > 0 || hasOrders());
     if (!hasRecords && eventsLength == 0) {
       return 0;
     }

@@ -203,17 +203,20 @@ public final class SourceManager {
 
   /**
    * Returns the time through which every source with a session has closed, at most {@code nowNs}.
+   * Without a session, only the time that another host has verified counts.
    */
   public long getClosedThroughNs(long nowNs) {
     long closedThroughNs = Math.min(nowNs, streams.getHold().getFloorNs());
+    boolean hasSession = false;
     List<Source> sources = sessions.getSources();
     for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
       if (source.sessionCount > 0) {
+        hasSession = true;
         closedThroughNs = Math.min(closedThroughNs, source.getCompleteThroughNs());
       }
     }
-    return closedThroughNs;
+    return hasSession ? closedThroughNs : Math.min(closedThroughNs, marketClock.getMaxHorizonNs());
   }
 
   /** Notes the end of a duty cycle in which the leader could have taken more fragments. */

@@ -123,14 +123,23 @@ public final class ControlWriter {
     }
   }
 
-  void writeAnnouncedState(List<MarketEvent> events) {
+  void writeAnnouncedState(AnnouncedState state) {
+    byte[] events = encodeEvents(state.listEvents());
+    byte[] queuedEvents = encodeEvents(state.getQueuedEvents());
+    finishRecord(
+        new AnnouncedStateRecordEncoder()
+            .wrapAndApplyHeader(buffer, getMessageOffset(), header)
+            .putEvents(events, 0, events.length)
+            .putQueuedEvents(queuedEvents, 0, queuedEvents.length)
+            .limit());
+  }
+
+  private static byte[] encodeEvents(List<MarketEvent> events) {
     var content = new UnsafeBuffer(new byte[events.size() * MarketEvent.ENCODED_LENGTH]);
     for (int index = 0; index < events.size(); index++) {
       events.get(index).encode(content, index * MarketEvent.ENCODED_LENGTH);
     }
-    var encoder =
-        new AnnouncedStateRecordEncoder().wrapAndApplyHeader(buffer, getMessageOffset(), header);
-    finishRecord(encoder.putEvents(content, 0, content.capacity()).limit());
+    return content.byteArray();
   }
 
   void writeStream(Consumer<StreamRecordEncoder> fieldWriter) {

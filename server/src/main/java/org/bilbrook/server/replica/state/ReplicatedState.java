@@ -148,7 +148,7 @@ public final class ReplicatedState {
       }
     }
     streams.writeStreams(control);
-    control.writeAnnouncedState(announcedState.listEvents());
+    control.writeAnnouncedState(announcedState);
     control.writeHalt(isHalted);
     control.writeFeedHalt(isFeedHalted);
     control.writeTradingDecision(tradingDecision);
@@ -213,7 +213,7 @@ public final class ReplicatedState {
     }
     historyHash = batch.computeHash();
     modelVersion = batch.getModelVersion();
-    batch.decodeEvents().forEach(announcedState::applyEvent);
+    announcedState.applyBatch(batch.decodeEvents());
     if (batch.getOrderCount() > 0) {
       lastBaseTimeNs = batch.getBaseTimeNs();
       lastTieSeed = batch.getTieSeed();
@@ -333,6 +333,7 @@ public final class ReplicatedState {
     nextSequence = entry.getNextSequence();
     // The registry in a snapshot sets the limits for its outcomes.
     entry.visitControlRecords(this::applyControlRecord);
+    announcedState.applyCommittedState(registry, tradingDecision);
     streams.applyEntry(entry);
     horizonNs = entry.getHorizonNs();
     DirectBuffer blocks = entry.getOutcomes();
@@ -365,11 +366,16 @@ public final class ReplicatedState {
         outcomes.confirmOutcomes(decoder.gatewayId(), decoder.confirmedGatewaySequence());
       }
       case AnnouncedStateRecordDecoder.TEMPLATE_ID -> {
+        var decoder = new AnnouncedStateRecordDecoder().wrapAndApplyHeader(buffer, offset, header);
         var events = new UnsafeBuffer();
-        new AnnouncedStateRecordDecoder()
-            .wrapAndApplyHeader(buffer, offset, header)
-            .wrapEvents(events);
-        MarketEvent.decodeEvents(events, 0, events.capacity()).forEach(announcedState::applyEvent);
+        var queued = new UnsafeBuffer(new byte[0]);
+        decoder.wrapEvents(events);
+        if (decoder.limit() < offset + length) {
+          decoder.wrapQueuedEvents(queued);
+        }
+        announcedState.restoreState(
+            MarketEvent.decodeEvents(events, 0, events.capacity()),
+            MarketEvent.decodeEvents(queued, 0, queued.capacity()));
       }
       case StreamRecordDecoder.TEMPLATE_ID ->
           streams.restoreStream(

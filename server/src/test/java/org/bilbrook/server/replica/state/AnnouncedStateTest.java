@@ -28,6 +28,20 @@ class AnnouncedStateTest {
   }
 
   @Test
+  void onlyResumptionDiscardsTimeThatIsOverOneDayAhead() {
+    long hourMs = 3_600_000;
+    assertEquals(List.of("TIME 0"), writeChanges(30 * hourMs, false, FIRM, 1));
+    assertEquals(List.of(), writeChanges(hourMs, false, FIRM, 1));
+    assertEquals(List.of("HALT 0"), writeChanges(7 * hourMs, true, FIRM, 1));
+    assertEquals(List.of("RESUME 0"), writeChanges(7 * hourMs, false, FIRM, 1));
+    assertEquals(List.of("HALT 0"), writeChanges(hourMs, true, FIRM, 1));
+
+    assertEquals(List.of("TIME 0", "RESUME 0"), writeChanges(hourMs, false, FIRM, 1));
+
+    assertEquals(hourMs * MILLISECOND_NS, state.getAnnouncedState().getLastTimeNs());
+  }
+
+  @Test
   void repeatsNothingAfterSnapshotOfLog() {
     Firm suspended = FIRM.withSuspended(true);
     assertEquals(List.of("HALT 0", "SUSPEND 3", "SUSPEND 4"), writeChanges(0, true, suspended, 1));
@@ -40,11 +54,9 @@ class AnnouncedStateTest {
 
   private List<String> writeChanges(long utcMs, boolean isHalted, Firm firm, long version) {
     var buffer = new ExpandableArrayBuffer();
-    int length =
-        state
-            .getAnnouncedState()
-            .writeChanges(
-                buffer, utcMs * MILLISECOND_NS, isHalted, new FirmRegistry(version, List.of(firm)));
+    AnnouncedState announced = state.getAnnouncedState();
+    announced.applyCommittedState(new FirmRegistry(version, List.of(firm)), TradingDecision.NONE);
+    int length = announced.writeChanges(buffer, utcMs * MILLISECOND_NS, isHalted);
     return MarketEvent.decodeEvents(buffer, 0, length).stream()
         .map(event -> event.kind() + " " + event.gatewayId())
         .toList();
