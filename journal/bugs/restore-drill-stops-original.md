@@ -9,6 +9,13 @@ ingress and relay, the live leader resigned, and `log recover` reported a loss t
 
 **Fix.** A new epoch takes its addresses from the cluster file, and an epoch ends only those of its own [site](../cluster-sites.md).
 
-**Cost.** After a restore, a member that the leader's file lacks is unreachable until it starts and announces its address.
+Three further rules hold where a cluster file names an address of the other cluster. The testers had read the last two as leads.
 
-**Tests.** `ChangedClusterRollbackTest.restoreAtOtherAddressesUsesNoAddressOfBackup` and `witnessesOfRestoreAtOtherAddressesStopNothing`.
+- A `Hello` carries the sender's epoch. It is refused if that is neither the receiver's nor that of the process at the peer's address. A node that announces another epoch claims no identity and moves no member.
+- An empty disk accepted any leader. It now follows only an epoch that a replica which it has dialed reports.
+- A starting node took its first epoch from any one replica. It now waits until no other answer could outnumber that epoch.
+
+**Cost.** A starting node with only one reachable replica waits for its attempts at the others to fail. After a restore, a member that the leader's file lacks is unreachable until it starts and announces its address.
+
+**Tests.** `ChangedClusterRollbackTest.restoreAtOtherAddressesUsesNoAddressOfBackup` and `witnessesOfRestoreAtOtherAddressesStopNothing`;
+for the further rules `RestoreDrillTest`, `nodeOfAnotherEpochMovesNoMember`, `startingNodeFollowsEpochOfMostReplicas` and `RegistryEpochTest.takesNoFirstEpochFromOneReplicaAlone`.

@@ -48,6 +48,7 @@
     <field name="oldestFormatLevel" id="8" type="uint16" description="The range at which the process can run"/>
     <field name="newestFormatLevel" id="9" type="uint16"/>
     <field name="historyId" id="11" type="int64" description="Absent in 0.4.0. A replica's committed log epoch, -1 for a restored log without a commit, and otherwise 0"/>
+    <field name="epoch" id="20" type="int64" description="Absent before 0.5.0. Of the topology that the node follows, or 0"/>
     <data name="host" id="5" type="text"/>
     <data name="zone" id="6" type="text"/>
     <data name="publicHost" id="10" type="text"/>

@@ -150,6 +150,7 @@
   <sbe:message name="Hello" id="11" description="The first message in each direction of a flow">
     <field name="streamId" id="1" type="int64" description="The same for all flows of one stream"/>
     <field name="flowIndex" id="2" type="uint8"/>
+    <field name="epochId" id="4" type="int64" description="Absent before 0.5.0. Of the sender's log, or 0"/>
     <data name="clusterIdentity" id="3" type="text"/>
   </sbe:message>
   <sbe:message name="Fragment" id="12" description="A part of a request follows, to the end of the message">

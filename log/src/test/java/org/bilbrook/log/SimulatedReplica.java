@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.agrona.LangUtil;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -41,6 +42,7 @@ public final class SimulatedReplica {
   /** Outside the data disk, so it survives its loss. */
   private final MemoryDisk fenceDisk;
 
+  private UnaryOperator<String> hostLookup = UnaryOperator.identity();
   private LogMembership membership;
   private ConsensusLimits limits;
   private NanoClock monotonicClock;
@@ -76,20 +78,21 @@ public final class SimulatedReplica {
             2,
             Math.min(segmentLength / 8, ConsensusLimits.DEFAULTS.fragmentLength()),
             ConsensusLimits.DEFAULTS.demotionTimeoutNs());
-    membership = createMembership(name, replicaNames);
+    membership = createMembership(name, replicaNames, hostLookup);
     disk = createNewLogDisk();
     fenceDisk = new MemoryDisk(new Random(0), this::getTimeMs);
   }
 
-  private static LogMembership createMembership(String name, List<String> replicaNames) {
+  private static LogMembership createMembership(
+      String name, List<String> replicaNames, UnaryOperator<String> hostLookup) {
     List<LogMembership.Member> members =
         replicaNames.stream()
             .map(
-                host ->
+                it ->
                     new LogMembership.Member(
-                        host,
-                        InetSocketAddress.createUnresolved(host, LOG_PORT),
-                        InetSocketAddress.createUnresolved(host, HISTORY_PORT)))
+                        it,
+                        InetSocketAddress.createUnresolved(hostLookup.apply(it), LOG_PORT),
+                        InetSocketAddress.createUnresolved(hostLookup.apply(it), HISTORY_PORT)))
             .toList();
     return new LogMembership(
         "simulated",
@@ -97,6 +100,13 @@ public final class SimulatedReplica {
         members,
         Security.PLAIN,
         _ -> Security.PLAIN);
+  }
+
+  /** Gives a stopped replica a cluster file with other hosts, by replica name. */
+  void setHosts(UnaryOperator<String> lookup) {
+    hostLookup = lookup;
+    List<String> names = membership.members().stream().map(LogMembership.Member::name).toList();
+    membership = createMembership(getName(), names, lookup);
   }
 
   /** Loads the disk and starts the log. */
@@ -161,7 +171,7 @@ public final class SimulatedReplica {
 
   /** Creates a network on this host that pauses and crashes with the log. */
   public SimulatedNetwork createNetwork() {
-    networks.add(simulation.createNetwork(getName(), getName(), monotonicClock));
+    networks.add(simulation.createNetwork(hostLookup.apply(getName()), getName(), monotonicClock));
     return networks.getLast();
   }
 
@@ -223,7 +233,7 @@ public final class SimulatedReplica {
 
   /** Changes the replica set in this host's cluster file, from the next start. */
   void setReplicaNames(List<String> replicaNames) {
-    membership = createMembership(getName(), replicaNames);
+    membership = createMembership(getName(), replicaNames, hostLookup);
   }
 
   /** Returns a disk as {@code bilbrook log create} leaves it. */

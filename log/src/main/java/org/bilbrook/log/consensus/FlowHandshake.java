@@ -18,13 +18,15 @@ final class FlowHandshake {
   private static final Logger LOGGER = LoggerFactory.getLogger(FlowHandshake.class);
 
   private final String clusterIdentity;
+  private final ConsensusState state;
   private final ExpandableArrayBuffer output = new ExpandableArrayBuffer();
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
   private final HelloEncoder encoder = new HelloEncoder();
   private final HelloDecoder decoder = new HelloDecoder();
 
-  FlowHandshake(String clusterIdentity) {
+  FlowHandshake(String clusterIdentity, ConsensusState state) {
+    this.state = state;
     this.clusterIdentity = clusterIdentity;
   }
 
@@ -33,8 +35,23 @@ final class FlowHandshake {
         .wrapAndApplyHeader(output, 0, headerEncoder)
         .streamId(streamId)
         .flowIndex((short) flowIndex)
+        .epochId(state.getEpoch().id())
         .clusterIdentity(clusterIdentity);
     connection.send(output, 0, encoder.limit());
+  }
+
+  /**
+   * Returns whether the last verified hello is from a copy of {@code peer}: its epoch is neither
+   * this replica's nor that of the process which answers at the peer's address.
+   */
+  boolean isFromCopy(Peer peer) {
+    if (peer.report == null
+        || headerDecoder.blockLength() <= HelloDecoder.epochIdEncodingOffset()) {
+      return false;
+    }
+    long epochId = decoder.epochId();
+    return epochId != peer.report.epoch().id()
+        && (epochId == 0 || epochId != state.getEpoch().id());
   }
 
   /** Returns the peer's hello, or null with {@link Peer#refusal} set if its identity differs. */

@@ -102,6 +102,9 @@ final class Follower {
         sendProbeReply(source, term, ProbeResult.GATED);
         return;
       }
+      if (rejectUnknownEpoch(source, epoch)) {
+        return;
+      }
       context.gate().admitReplica(new LogVersion(term, probe.admissionPosition()));
     }
     if (rejectStaleTerm(source, term)) {
@@ -186,6 +189,19 @@ final class Follower {
     }
     clock.recordGap(clock.getNowNs() - lastMessageNs);
     lastMessageNs = clock.getNowNs();
+    return true;
+  }
+
+  /**
+   * A log without a final epoch would follow the leader of a restored copy, which has the same
+   * certificates. So a replica that this one has dialed must report the leader's epoch.
+   */
+  private boolean rejectUnknownEpoch(Connection source, Epoch epoch) {
+    if (state.getEpoch().id() == epoch.id()
+        || context.listPeerReports().stream().anyMatch(it -> it.epoch().id() == epoch.id())) {
+      return false;
+    }
+    source.close("no replica that this one reaches has epoch " + epoch.id());
     return true;
   }
 

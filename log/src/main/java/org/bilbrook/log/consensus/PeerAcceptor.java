@@ -115,6 +115,10 @@ final class PeerAcceptor implements Acceptor {
         connection.closeAfterFlush(peer.refusal);
         return;
       }
+      if (hello.flowIndex() == 0 && handshake.isFromCopy(peer)) {
+        connection.close(peer.name + " answers at its address with another epoch");
+        return;
+      }
       StripedReceiver current = peer.receiver;
       flowIndex = hello.flowIndex();
       if (flowIndex == 0) {

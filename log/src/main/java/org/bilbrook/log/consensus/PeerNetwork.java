@@ -92,7 +92,7 @@ final class PeerNetwork {
     LogMembership membership = context.membership();
     this.network = network;
     this.context = context;
-    handshake = new FlowHandshake(membership.describeCluster());
+    handshake = new FlowHandshake(membership.describeCluster(), context.state());
     acceptor = new PeerAcceptor(context, handshake, peer -> new PeerHandler(peer, false));
     network.listen(membership.local().logAddress(), membership.serverSecurity(), acceptor);
   }

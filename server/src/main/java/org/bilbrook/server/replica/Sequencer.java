@@ -119,6 +119,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private volatile History history = History.UNKNOWN;
   private volatile boolean isLeader;
 
+  /** False while a starting replica may still take a removed node for a member. */
+  private volatile boolean isTopologyCurrent;
+
   /** Creates a sequencer outside a cluster, as in a warm-up. */
   public Sequencer(Services services) {
     this(services, new OutcomeQueryChannel(), null);
@@ -127,6 +130,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   public Sequencer(
       Services services, OutcomeQueryChannel outcomeQueries, @Nullable LiveTopology liveTopology) {
     topology = new TopologyLog(liveTopology);
+    isTopologyCurrent = liveTopology == null;
     this.outcomeQueries = outcomeQueries;
     this.services = services;
     rollbackDetector = new RollbackDetector(services.log());
@@ -262,7 +266,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
 
   @Override
   public boolean verifyLineages(String witnessName, List<Lineage> lineages) {
-    return rollbackDetector.verifyReport(witnessName, lineages);
+    return isCredible(witnessName) && rollbackDetector.verifyReport(witnessName, lineages);
   }
 
   @Override
@@ -338,6 +342,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     return counters;
   }
 
+  /** Returns whether to act on the evidence of a node. A removed one may have lost its key. */
+  private boolean isCredible(@Nullable String witnessName) {
+    return isTopologyCurrent && !topology.isRemoved(witnessName);
+  }
+
   private long getNowNs() {
     return services.monotonicClock().nanoTime();
   }
@@ -406,6 +415,13 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private void sendHeartbeats(long nowNs) {
     nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
     services.distributor().setEpoch(getPublicEpoch());
+    if (!isTopologyCurrent) {
+      ReplicatedLog log = services.log();
+      isTopologyCurrent =
+          leadership != null
+              || (topology.hasAskedPeers()
+                  && log.getDeliveredPosition() >= log.getStatus().commitIndex());
+    }
     if (leadership != null) {
       boolean isFeedReachable = services.distributor().isFeedReachable();
       leadership.getHaltSwitch().recordFeedState(isFeedReachable, HEARTBEAT_INTERVAL_NS);
@@ -413,6 +429,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     }
     for (SourceHandler handler : handlers) {
       handler.link.sendHeartbeat(getLeaderTerm(), getPublicEpoch());
+      handler.reportObservedCommit();
       handler.advanceSilenceTimer();
       handler.idleNs += HEARTBEAT_INTERVAL_NS;
       if (handler.idleNs > SOURCE_IDLE_TIMEOUT_NS) {
@@ -432,6 +449,8 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     private long silenceNs;
 
     private boolean isResponsive;
+    private long observedEpoch;
+    private long observedIndex;
 
     SourceHandler(SourceLink link) {
       this.link = link;
@@ -520,12 +539,24 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       }
     }
 
-    private void recordObservedCommit(SourceHeartbeatDecoder heartbeat) {
+    /** Passes the last heartbeat's commit to the log, as soon as its sender is credible. */
+    void reportObservedCommit() {
+      if (observedIndex == 0 || !isCredible(link.getConnection().getPeerName())) {
+        return;
+      }
       long epoch = getPublicEpoch();
       // A replica with an empty disk has no epoch, and must not conclude that nothing was lost.
-      if (epoch == 0 || epoch == heartbeat.epoch()) {
-        services.log().reportObservedCommit(heartbeat.observedCommitIndex());
+      if (epoch == 0 || epoch == observedEpoch) {
+        services.log().reportObservedCommit(observedIndex);
       }
+      observedIndex = 0;
+    }
+
+    private void recordObservedCommit(SourceHeartbeatDecoder heartbeat) {
+      observedEpoch = heartbeat.epoch();
+      observedIndex = heartbeat.observedCommitIndex();
+      reportObservedCommit();
+      long epoch = getPublicEpoch();
       // An ingress adopts an epoch only after a leader has verified its stored commits.
       if (epoch != 0 && epoch == heartbeat.epoch()) {
         minReportedIndex = Math.min(minReportedIndex, heartbeat.observedCommitIndex());

@@ -103,6 +103,16 @@ final class TopologyLog {
         : siteId;
   }
 
+  /** Returns whether another replica has had the chance to send its topology. */
+  boolean hasAskedPeers() {
+    return live == null || !live.isIdentityUnchecked();
+  }
+
+  /** Thread-safe. */
+  boolean isRemoved(@Nullable String name) {
+    return live != null && live.get().isRemoved(name);
+  }
+
   boolean isDrained(String name) {
     return appliedTopology.isDrained(name);
   }

@@ -79,6 +79,15 @@ class RegistryEpochTest {
   }
 
   @Test
+  void takesNoFirstEpochFromOneReplicaAlone() {
+    startReplica(0, 1, STALE_VERSION, true);
+
+    simulation.runFor(DURATION_NS);
+
+    assertFalse(holder.get().isLoaded());
+  }
+
+  @Test
   void loadsRegistryAsSoonAsItKnowsWhichTokensHaveExpired() {
     utcTimeMs = 0;
     startCurrentEpoch();

@@ -17,16 +17,22 @@ import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
+import org.bilbrook.server.node.admin.TestRegistries;
+import org.bilbrook.server.node.admin.TopologySubscriber;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.Announcement;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.topology.MemberChanges;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.WitnessFile;
 import org.bilbrook.transport.MemoryDisk;
 import org.bilbrook.transport.Security;
+import org.bilbrook.transport.SimulatedNetwork;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -193,6 +199,85 @@ class ChangedClusterRollbackTest {
       assertFalse(topology.findMember(unlisted.name).location().isKnown());
       assertFalse(topology.findMember(unchanged.name).location().isKnown());
     }
+  }
+
+  /** The third replica belongs to a drill, and is the first to answer the starting relay. */
+  @Test
+  void startingNodeFollowsEpochOfMostReplicas() {
+    long epoch = run.findLeader().log.getLog().getEpoch();
+    restoreBackup(oldDisks.getFirst());
+    stopCluster();
+    oldDisks = List.of(oldDisks.get(0), oldDisks.get(1), copyReplicaDisks().get(2));
+    setReplicaDisks(oldDisks);
+    eraseEvidenceExcept(gateway);
+    cluster.replicas.forEach(SimulatedHost::start);
+    run.runForMs(3000);
+    ServiceHost relay = cluster.services.getLast();
+    run.simulation.impairLinks(
+        relay.name, List.of("replica-1", "replica-2"), 20_000_000, Long.MAX_VALUE);
+
+    relay.start();
+
+    for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs++) {
+      run.runForMs(1);
+      long followedEpoch = relay.getContext().getTopology().getState().epoch();
+      assertTrue(followedEpoch == 0 || followedEpoch == epoch);
+    }
+    assertEquals(epoch, relay.getContext().getTopology().getState().epoch());
+  }
+
+  /** A relay of a drill reaches the leader while the relay with its name is down. */
+  @Test
+  void nodeOfAnotherEpochMovesNoMember() {
+    ServiceHost relay = cluster.services.getLast();
+    Topology topology = run.findLeader().getContext().getTopology().get();
+    relay.crash();
+    var drillTopology = new LiveTopology(cluster.config);
+    drillTopology.adoptTopology(77, topology);
+    SimulatedNetwork network = run.simulation.createNetwork(relay.name);
+
+    network.addAgent(
+        new TopologySubscriber(
+            network,
+            cluster.template.tlsMaterial(),
+            drillTopology,
+            relay.name,
+            Announcement.fromConfig(1, copyNode(relay.config, relay.name, 1500)),
+            () -> TestRegistries.withEpoch(cluster.registry, 77),
+            Assertions::fail));
+    run.runForMs(1500);
+
+    assertEquals(
+        topology.findMember(relay.name).location(),
+        run.findLeader().getContext().getTopology().get().findMember(relay.name).location());
+  }
+
+  /** The removed relay is still in the restarting replica's cluster file. */
+  @Test
+  void removedNodeStopsNothingWhileReplicaStarts() {
+    ServiceHost removed = cluster.services.getLast();
+    ReplicaHost follower =
+        cluster.replicas.stream().filter(it -> !it.isLeader()).findFirst().orElseThrow();
+    Lineage seen = removed.getContext().getWitnessStore().getLineages().getLast();
+    removed.crash();
+    var changes = new MemberChanges(cluster.config);
+    var result =
+        run.findLeader()
+            .getContext()
+            .getTopology()
+            .submitChange(it -> changes.removeMember(it, removed.name));
+    run.runForMs(500);
+    assertTrue(result.getNow(false));
+    follower.crash();
+
+    follower.start();
+    Lineage laterEpoch = seen.withLeadership(77, 5);
+    for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs++) {
+      assertFalse(follower.getSequencer().verifyLineages(removed.name, List.of(seen, laterEpoch)));
+      run.runForMs(1);
+    }
+
+    assertFalse(follower.log.getLog().isCommitLost());
   }
 
   private ServiceHost addRelay() {

@@ -61,6 +61,9 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   private int reportedAdditionCount;
   private boolean hasTime;
 
+  /** Of the last update that arrived before its epoch was preferred. */
+  private long ignoredEpoch = ConfigurationStore.History.UNKNOWN.epoch();
+
   /** Loads no registry while {@code utcClockMs} returns 0, since its tokens may have expired. */
   public RegistrySubscriber(
       Network network,
@@ -104,6 +107,10 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     holder.expireTokens(utcTimeMs);
     if (!hasTime && utcTimeMs != 0) {
       hasTime = true;
+      List.copyOf(epochsByConnection.keySet()).forEach(codec::sendSubscription);
+    }
+    if (isEpochPreferred(ignoredEpoch) && hasTime) {
+      ignoredEpoch = ConfigurationStore.History.UNKNOWN.epoch();
       List.copyOf(epochsByConnection.keySet()).forEach(codec::sendSubscription);
     }
     int additionCount = witness.getAdditionCount();
@@ -198,6 +205,8 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
               update.registryVersion(), AdminCodec.readBytes(update::wrapContent)),
           new ConfigurationStore.History(update.epoch(), update.isConfirmed() != 0));
       holder.setLostCommit(isLossReported());
+    } else {
+      ignoredEpoch = update.epoch();
     }
   }
 
@@ -268,13 +277,14 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
 
   /**
    * Returns whether to change to {@code epoch}, which takes a majority of the replicas unless it is
-   * the first. Epochs have no order, and a leader that was paused during a forced recovery still
-   * pushes the previous one.
+   * the first and that of the topology. Epochs have no order, and a leader that was paused during a
+   * forced recovery still pushes the previous one.
    */
   private boolean isEpochPreferred(long epoch) {
     long unknownEpoch = ConfigurationStore.History.UNKNOWN.epoch();
     return epoch != unknownEpoch
         && epoch != holder.getEpoch()
-        && (holder.getEpoch() == unknownEpoch || hasMajority(epoch));
+        && ((holder.getEpoch() == unknownEpoch && topology.getState().epoch() == epoch)
+            || hasMajority(epoch));
   }
 }

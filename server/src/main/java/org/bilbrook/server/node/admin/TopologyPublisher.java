@@ -56,6 +56,12 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     LiveTopology.@Nullable State sentState;
     boolean isRefusalLogged;
     long historyId;
+
+    /** Of the topology that the node follows: 0 before its first, and null for a node of 0.4.0. */
+    @Nullable Long epoch;
+
+    /** Such a node may belong to a restored copy of the cluster, so it claims no identity. */
+    boolean isOfOtherEpoch;
   }
 
   private final LiveTopology topology;
@@ -145,22 +151,28 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     NodeAnnouncementDecoder message = codec.readBody(new NodeAnnouncementDecoder());
     Announcement announcement = decodeAnnouncement(message);
     boolean isNew = !subscribers.containsKey(connection);
-    isReconciliationDue |= isNew;
     Subscriber subscriber = subscribers.computeIfAbsent(connection, _ -> new Subscriber());
     subscriber.unansweredProbeCount = 0;
     subscriber.historyId =
         codec.hasField(NodeAnnouncementDecoder.historyIdEncodingOffset())
             ? message.historyId()
             : AddressReport.NO_HISTORY;
-    identities
-        .recordAnnouncement(
-            connection,
-            String.valueOf(connection.getPeerName()),
-            describeProcess(connection, announcement.location()),
-            announcement,
-            message.probeNumber())
-        .forEach(this::sendProbe);
-    if (isNew) {
+    boolean hasChanged = recordEpoch(subscriber, message) || isNew;
+    isReconciliationDue |= hasChanged;
+    if (!subscriber.isOfOtherEpoch) {
+      identities
+          .recordAnnouncement(
+              connection,
+              String.valueOf(connection.getPeerName()),
+              describeProcess(connection, announcement.location()),
+              announcement,
+              message.probeNumber())
+          .forEach(this::sendProbe);
+    } else if (hasChanged) {
+      identities.removeConnection(connection).forEach(this::sendProbe);
+      sendProbe(connection);
+    }
+    if (hasChanged) {
       publishAddresses();
       publishFormatLevels();
     }
@@ -178,6 +190,21 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
   @Override
   public String roleName() {
     return "topology-publisher";
+  }
+
+  /** Returns whether the node's epoch, or its relation to this replica's, has changed. */
+  private boolean recordEpoch(Subscriber subscriber, NodeAnnouncementDecoder message) {
+    if (!codec.hasField(NodeAnnouncementDecoder.epochEncodingOffset())) {
+      return false;
+    }
+    long epoch = message.epoch();
+    long ownEpoch = topology.getState().epoch();
+    boolean isOfOtherEpoch = epoch != 0 && ownEpoch != 0 && epoch != ownEpoch;
+    boolean hasChanged =
+        !Objects.equals(subscriber.epoch, epoch) || isOfOtherEpoch != subscriber.isOfOtherEpoch;
+    subscriber.epoch = epoch;
+    subscriber.isOfOtherEpoch = isOfOtherEpoch;
+    return hasChanged;
   }
 
   private Map<String, Announcement> collectAnnouncements() {
@@ -217,6 +244,15 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     Map<String, Announcement> announcements = collectAnnouncements();
     LiveTopology.State state = topology.getState();
     Topology current = state.topology();
+    // A node that has not chosen its epoch may still choose a copy's, so it moves no member.
+    subscribers.forEach(
+        (connection, subscriber) -> {
+          if (subscriber.epoch != null
+              && subscriber.epoch != state.epoch()
+              && identities.getVerdict(connection) == Verdict.ADMITTED) {
+            announcements.remove(connection.getPeerName());
+          }
+        });
     Configuration configuration = topology.getConfiguration();
     reconciledConfiguration = configuration;
     UnaryOperator<Topology> update =
@@ -255,7 +291,8 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     if (subscriber == null) {
       return;
     }
-    Verdict verdict = identities.getVerdict(connection);
+    Verdict verdict =
+        subscriber.isOfOtherEpoch ? Verdict.ADMITTED : identities.getVerdict(connection);
     String holderAddress = "";
     if (verdict == Verdict.REFUSED) {
       Conflict conflict = identities.recordRefusal(connection, clock.nanoTime());

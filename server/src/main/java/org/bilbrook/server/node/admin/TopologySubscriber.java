@@ -90,6 +90,8 @@ public final class TopologySubscriber implements Agent {
     if (registryEpoch != registry.get().getEpoch()) {
       registryEpoch = registry.get().getEpoch();
       replicas.getLinks().forEach(Replica::offerTopology);
+    } else if (registryEpoch == 0 && topology.getState().epoch() == 0) {
+      replicas.getLinks().forEach(Replica::offerTopology);
     }
     return workCount;
   }
@@ -125,6 +127,28 @@ public final class TopologySubscriber implements Agent {
     }
   }
 
+  /**
+   * Returns whether to follow a replica of {@code epoch}. An address in the cluster file may have
+   * passed to a copy of the cluster, so a node without an epoch takes the one that more replicas
+   * have than all others, counting those that have neither answered nor failed.
+   */
+  private boolean isEpochPermitted(long epoch) {
+    if (registry.get().getEpoch() != 0) {
+      return registry.get().permitsEpoch(epoch);
+    }
+    int balance = 0;
+    for (Replica replica : replicas.getLinks()) {
+      if (replica.epoch == epoch) {
+        balance++;
+      } else if (replica.epoch != 0 || !(replica.hasAnswered || replica.hasFailed)) {
+        balance--;
+      }
+    }
+    return balance > 0
+        || epoch == topology.getState().epoch()
+        || epoch == topology.getLogEpoch().id();
+  }
+
   private long getHistoryId() {
     return AddressReport.getHistoryId(topology.getLogEpoch());
   }
@@ -149,6 +173,9 @@ public final class TopologySubscriber implements Agent {
     /** Whether a connection or an attempt has ended since the last probe. */
     boolean hasFailed;
 
+    boolean hasAnswered;
+
+    private long answeredProbeNumber;
     private long epoch;
     private Topology offeredTopology = Topology.EMPTY;
 
@@ -174,7 +201,8 @@ public final class TopologySubscriber implements Agent {
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
       int templateId = codec.readHeader(buffer, offset, length);
       if (templateId == RemovalNoticeDecoder.TEMPLATE_ID) {
-        if (registry.get().permitsEpoch(codec.readBody(new RemovalNoticeDecoder()).epoch())) {
+        epoch = codec.readBody(new RemovalNoticeDecoder()).epoch();
+        if (isEpochPermitted(epoch)) {
           reportRemoval();
         }
         return;
@@ -197,6 +225,7 @@ public final class TopologySubscriber implements Agent {
         throw new FormatException("IdentityProbe has unknown verdict " + probe.verdict());
       }
       hasFailed = false;
+      hasAnswered = true;
       verdict = Verdict.BY_CODE.get(probe.verdict());
       isLeader = probe.isLeader() != 0;
       holderAddress = AdminCodec.readText(probe::wrapHolderAddress);
@@ -211,6 +240,7 @@ public final class TopologySubscriber implements Agent {
     public void onClosed(Connection connection, String reason) {
       verdict = Verdict.PENDING;
       hasFailed = true;
+      epoch = 0;
       offeredTopology = Topology.EMPTY;
       topology.getAddresses().setAnnouncements(name, Map.of());
     }
@@ -218,8 +248,7 @@ public final class TopologySubscriber implements Agent {
     private void readReplicas(IdentityProbeDecoder probe) {
       String addresses = AdminCodec.readText(probe::wrapReplicaAddresses);
       boolean isSameHistory =
-          registry.get().permitsEpoch(epoch)
-              && AddressReport.isSameHistory(getHistoryId(), probe.historyId());
+          isEpochPermitted(epoch) && AddressReport.isSameHistory(getHistoryId(), probe.historyId());
       topology
           .getAddresses()
           .setAnnouncements(
@@ -230,8 +259,12 @@ public final class TopologySubscriber implements Agent {
     }
 
     void offerTopology() {
-      if (registry.get().permitsEpoch(epoch)) {
+      if (offeredTopology.version() > 0 && isEpochPermitted(epoch)) {
+        long previousEpoch = topology.getState().epoch();
         topology.adoptTopology(epoch, offeredTopology);
+        if (previousEpoch != epoch) {
+          replicas.getLinks().forEach(Replica::repeatAnnouncement);
+        }
         if (offeredTopology.removedNames().contains(ownName)
             && topology.get().findMember(ownName) == null) {
           reportRemoval();
@@ -239,7 +272,16 @@ public final class TopologySubscriber implements Agent {
       }
     }
 
+    /** The leader logs this node's location only once it has announced the leader's epoch. */
+    private void repeatAnnouncement() {
+      Connection connection = link.getConnection();
+      if (connection != null) {
+        sendAnnouncement(connection, answeredProbeNumber);
+      }
+    }
+
     private void sendAnnouncement(Connection connection, long probeNumber) {
+      answeredProbeNumber = probeNumber;
       codec.sendMessage(
           connection,
           codec
@@ -251,6 +293,7 @@ public final class TopologySubscriber implements Agent {
               .oldestFormatLevel(announcement.formatLevels().oldest())
               .newestFormatLevel(announcement.formatLevels().newest())
               .historyId(getHistoryId())
+              .epoch(topology.getState().epoch())
               .host(announcement.location().host())
               .zone(announcement.location().zone())
               .publicHost(announcement.location().publicHost())

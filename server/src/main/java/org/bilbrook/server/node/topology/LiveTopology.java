@@ -163,6 +163,11 @@ public final class LiveTopology implements Supplier<Topology> {
     isIdentityUnchecked = isUnchecked;
   }
 
+  /** Returns whether this process has not had a replica's answer, although one may be reachable. */
+  public boolean isIdentityUnchecked() {
+    return isIdentityUnchecked;
+  }
+
   /** Like {@link PeerAddresses#locatePort}, but postpones while this process may be a duplicate. */
   public Supplier<List<InetSocketAddress>> locateForService(
       String peerName, InetSocketAddress address, int portOffset) {

@@ -42,6 +42,7 @@ class LostCommitRegistryTest {
     SubscriberFixture.startSubscriber(
         simulation.createNetwork("relay-1"), cluster, holder, () -> 1);
     simulation.runFor(200_000_000);
+    sendHeartbeat(0, 1, false);
     sendUpdate(1, 1);
     sendHeartbeat(0, 1, true);
     assertTrue(holder.get().hasLostCommit());
