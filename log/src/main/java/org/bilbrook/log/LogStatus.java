@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param durableIndex the position up to which the log is on this disk
  * @param commitIndex the position up to which the log is known to be committed
  * @param observedIndex the position up to which a witness or a stored header shows it committed
+ * @param awaitsRecovery whether a forced recovery has set {@code epoch}, which has no record yet
  * @param intact false from the detection of a wiped or damaged disk until it has caught up
  * @param scrubbing whether stored segments are being verified
  * @param restored whether the replica votes, writes, and holds the whole retained history,
@@ -35,6 +36,7 @@ public record LogStatus(
     long commitIndex,
     long observedIndex,
     long snapshotIndex,
+    boolean awaitsRecovery,
     boolean intact,
     boolean restored,
     boolean scrubbing,

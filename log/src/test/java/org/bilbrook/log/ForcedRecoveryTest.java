@@ -1,6 +1,8 @@
 package org.bilbrook.log;
 
 import static org.bilbrook.log.SimulatedLogCluster.SETTINGS;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.bilbrook.log.storage.LogVersion;
@@ -29,6 +31,26 @@ class ForcedRecoveryTest {
     cluster.assertNoLeader();
     cluster.simulation.healPartitions();
     cluster.verifyCompleteHistory();
+  }
+
+  @Test
+  void interruptedRecoveryCanBeRepeated() {
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(1000);
+    long epoch = cluster.getStatus(leader).epoch();
+    cluster.replicas.forEach(replica -> replica.getLog().getConsensus().reportLostCommit(epoch));
+    cluster.assertNoLeader();
+    cluster.history.discardFromIndex(Long.MAX_VALUE);
+    leader.getLog().getConsensus().forceRecovery(76);
+    cluster.assertNoLeader();
+    assertTrue(cluster.getStatus(leader).awaitsRecovery());
+    assertFalse(cluster.getStatus(followers.getFirst()).awaitsRecovery());
+
+    cluster.replicas.forEach(replica -> replica.getLog().getConsensus().forceRecovery(77));
+
+    cluster.setProposalIntervalMs(4);
+    cluster.verifyCompleteHistory();
+    assertFalse(cluster.getStatus(leader).awaitsRecovery());
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.bilbrook.log;
 import static org.bilbrook.log.SimulatedLogCluster.SEGMENT_LENGTH;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -54,6 +55,31 @@ class LoggedRetentionTest {
     }
 
     cluster.awaitCommits(500);
+  }
+
+  @Test
+  void followerWithFullDiskDeletesReleasedSegmentsBeforeItCatchesUp() {
+    var cluster = SimulatedLogCluster.startCluster(3, createSizeLimit(10));
+    cluster.awaitCommits(300);
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.crash();
+    follower.getDisk().setCapacityBytes(0);
+    follower.getDisk().setCapacityBytes(-follower.getDisk().getFreeBytes());
+    for (SimulatedReplica replica : cluster.replicas) {
+      replica.setSettings(createSizeLimit(3));
+    }
+    cluster.runForMs(3000);
+    cluster.replicas.stream().filter(SimulatedReplica::isRunning).forEach(cluster::restartReplica);
+    cluster.awaitCommits(300);
+    follower.setHungAgentName("history");
+
+    cluster.startReplica(follower);
+    cluster.runForMs(500);
+    follower.setHungAgentName("");
+    cluster.runForMs(3000);
+
+    assertNull(follower.getFailure());
+    assertTrue(cluster.getStatus(follower).restored());
   }
 
   /** The two other replicas cannot tell the holder's absence from the loss of its segments. */

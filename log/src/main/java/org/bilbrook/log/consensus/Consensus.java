@@ -467,7 +467,7 @@ public final class Consensus implements Agent {
         context.state().isIntact(),
         leader.isActive(),
         context.gate().isOpen(),
-        !stalls.describeStall().isEmpty(),
+        !stalls.describeStall().isEmpty() || storage.retention().isFreeingSpace(),
         hasLostCommit(),
         storage.health().get());
   }

@@ -16,7 +16,8 @@ import org.bilbrook.log.storage.LogVersion;
  * @param observedPosition a witness or a stored header shows the log committed to at least here
  * @param isIntact false if the disk is known to be wiped or damaged and has not caught up
  * @param isVoter whether the recovery gate is open
- * @param isStalled whether the disk or the application has made no progress for the disk timeout
+ * @param isStalled whether the disk or the application has made no progress for the disk timeout,
+ *     or the disk is full and retention is freeing it
  * @param hasLostCommit whether the log of this epoch is known to have lost a commit
  */
 record ReplicaReport(

@@ -4,6 +4,7 @@ import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.Snapshot;
 import org.bilbrook.protocol.sbe.log.ProbeReplyDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeResult;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's stream of records to one follower, for one term and connection. */
 final class Replicator {
@@ -109,10 +110,7 @@ final class Replicator {
     if (stream == null) {
       return 0;
     }
-    // A replica of another epoch ignores a probe, but a forced recovery can move it to this one.
-    ReplicaReport report = peer.report;
-    if (phase != Phase.STREAMING
-        && (report == null || report.epoch().excludesEpoch(context.state().getEpoch().id()))) {
+    if (phase != Phase.STREAMING && !isReadyForProbe(peer.report)) {
       resetStream();
       return 0;
     }
@@ -147,6 +145,16 @@ final class Replicator {
       limit = Math.max(limit, followerLimit);
       lastReplyNs = context.clock().getNowNs();
     }
+  }
+
+  /**
+   * A replica of another epoch ignores a probe, but a forced recovery can move it to this one. One
+   * with a full disk must first delete its expired segments.
+   */
+  private boolean isReadyForProbe(@Nullable ReplicaReport report) {
+    return report != null
+        && !report.epoch().excludesEpoch(context.state().getEpoch().id())
+        && !(report.isStalled() && report.storage().isSpaceLow());
   }
 
   private int sendProbe(StripedSender stream) {

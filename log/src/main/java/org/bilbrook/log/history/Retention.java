@@ -25,6 +25,7 @@ public final class Retention {
   private volatile Decision decision =
       new Decision(RetentionState.INITIAL, RetentionState.INITIAL, 0);
   private volatile RetentionReport report;
+  private volatile boolean isFreeingSpace;
   private @Nullable SegmentAges ages;
   private @Nullable Export export;
 
@@ -55,7 +56,16 @@ public final class Retention {
     decision = new Decision(committed, proposed, expiredNumber);
   }
 
+  /**
+   * Returns whether the disk has been full since the start, and still has expired segments. The
+   * first write of a leader's records would end the process before those are deleted. Thread-safe.
+   */
+  public boolean isFreeingSpace() {
+    return isFreeingSpace;
+  }
+
   void startAging(HistoryContext context) {
+    isFreeingSpace = isDiskFull(context);
     ages = new SegmentAges(context, settings.retentionAgeNs());
   }
 
@@ -77,6 +87,7 @@ public final class Retention {
                 && isReleased
                 && oldestNumber < history.getFirstRetainedNumber()
                 && (settings.retentionAgeNs() > 0 || settings.retentionBytes() > 0));
+    isFreeingSpace = isFreeingSpace && isExpired && isDiskFull(context);
     if (isExpired && isReleased && (exporter == null || isExported(oldestNumber))) {
       LOGGER.info("Retention deletes {}", LogFiles.getSegmentName(oldestNumber));
       history.removeOldestSegment();
@@ -100,10 +111,13 @@ public final class Retention {
 
   private RetentionState selectState(HistoryContext context) {
     Decision latest = decision;
-    return !latest.proposed.equals(latest.committed)
-            && context.disk().getFreeBytes() < context.segmentLength()
+    return !latest.proposed.equals(latest.committed) && isDiskFull(context)
         ? latest.proposed
         : latest.committed;
+  }
+
+  private static boolean isDiskFull(HistoryContext context) {
+    return context.disk().getFreeBytes() < context.segmentLength();
   }
 
   private long findExpiredNumber(HistoryContext context) {

@@ -270,6 +270,7 @@ public final class LogReplica implements ReplicatedLog {
   public LogStatus getStatus() {
     Consensus.Summary summary = consensus.getSummary();
     LogVersion version = tail.getVersion();
+    Epoch epoch = delivery.getEpoch();
     String detail = summary.detail().isEmpty() ? history.describeDefect() : summary.detail();
     return new LogStatus(
         summary.role(),
@@ -283,6 +284,7 @@ public final class LogReplica implements ReplicatedLog {
         tail.getCommitPosition(),
         consensus.getObservedPosition(),
         tail.getSnapshot().getEndPosition(),
+        epoch.isCommitted() && epoch.inheritedTerm() >= Math.max(1, version.lastTerm()),
         summary.isIntact(),
         detail.isEmpty(),
         historyAgent.isScrubbing(),
@@ -312,7 +314,7 @@ public final class LogReplica implements ReplicatedLog {
 
   private StorageHealth checkStorageHealth() {
     double threshold = reservedSpaceBytes * (isSpaceLow ? 1 + SPACE_HYSTERESIS : 1);
-    isSpaceLow = allocator.getFreeBytes() < threshold;
+    isSpaceLow = allocator.getFreeBytes() < threshold || environment.retention().isFreeingSpace();
     return new StorageHealth(
         history.isComplete(), isSpaceLow, history.getDamagedSegmentNumber(), getRetentionReport());
   }

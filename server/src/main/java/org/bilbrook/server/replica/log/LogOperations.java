@@ -329,6 +329,7 @@ public final class LogOperations {
       Map<String, LogStatus> statusByName, CharSequence description) throws IOException {
     long epochCount =
         statusByName.values().stream()
+            .filter(status -> !status.awaitsRecovery())
             .filter(status -> status.lastIndex() > 0 && (status.epoch() != 0 || status.intact()))
             .mapToLong(LogStatus::epoch)
             .distinct()

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link LogOperations} against replicas whose leader changes at a scripted step. */
 class OperatorProcedureTest {
@@ -115,9 +116,50 @@ class OperatorProcedureTest {
     assertEquals("replica-3 is leading, so recovery is not needed", error.getMessage());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryAcceptsOnlyEpochOfInterruptedRecovery(boolean awaitsRecovery) throws IOException {
+    replicas.addCommand(
+        LogNodeService.STATUS_COMMAND,
+        (name, _) ->
+            name.equals("replica-2")
+                ? createStatus(name, null, 2, awaitsRecovery)
+                : createStatus(name, null));
+
+    if (awaitsRecovery) {
+      assertTrue(operations.describeRecovery().contains("Recovery keeps the log of"));
+    } else {
+      var error = assertThrows(IOException.class, operations::describeRecovery);
+      assertTrue(error.getMessage().startsWith("the logs are from different epochs"));
+    }
+  }
+
   private static LogStatus createStatus(String name, String leaderName) {
+    return createStatus(name, leaderName, 1, false);
+  }
+
+  private static LogStatus createStatus(
+      String name, String leaderName, long epoch, boolean awaitsRecovery) {
     LogStatus.Role role = name.equals(leaderName) ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
     return new LogStatus(
-        role, 1, 1, leaderName, 0, 1, 64, 64, 64, 0, 0, true, true, false, 0, 0, "", List.of());
+        role,
+        epoch,
+        1,
+        leaderName,
+        0,
+        1,
+        64,
+        64,
+        64,
+        0,
+        0,
+        awaitsRecovery,
+        true,
+        true,
+        false,
+        0,
+        0,
+        "",
+        List.of());
   }
 }

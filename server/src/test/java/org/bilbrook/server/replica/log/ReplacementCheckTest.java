@@ -28,6 +28,24 @@ class ReplacementCheckTest {
 
   private static LogStatus createStatus(LogStatus.Role role, String leaderName) {
     return new LogStatus(
-        role, 1, 1, leaderName, 0, 1, 64, 64, 64, 0, 0, true, true, false, 0, 0, "", List.of());
+        role,
+        1,
+        1,
+        leaderName,
+        0,
+        1,
+        64,
+        64,
+        64,
+        0,
+        0,
+        false,
+        true,
+        true,
+        false,
+        0,
+        0,
+        "",
+        List.of());
   }
 }
