@@ -23,15 +23,28 @@ final class ResultReader {
    * @throws IllegalArgumentException if a line is malformed, or the input ends within a snapshot
    */
   OrderReader.@Nullable Line readResult() throws IOException {
+    try {
+      return readNextResult();
+    } catch (IllegalArgumentException e) {
+      if (openTopics.isEmpty()) {
+        throw e;
+      }
+      // The remaining parts alone would pass for a whole snapshot.
+      throw new IllegalArgumentException(
+          "%s, so the snapshot of %.200s is incomplete; send it again from its first part"
+              .formatted(e.getMessage(), String.join(", ", openTopics)),
+          e);
+    }
+  }
+
+  private OrderReader.@Nullable Line readNextResult() throws IOException {
     if (nextError != null) {
       throw nextError;
     }
     OrderReader.Line line = nextLine == null ? reader.readLine(true) : nextLine;
     nextLine = null;
     if (line == null && !openTopics.isEmpty()) {
-      throw new IllegalArgumentException(
-          "the input ended without \"snapshot_end\": true, so the snapshot of %.200s is incomplete; send it again from its first part"
-              .formatted(String.join(", ", openTopics)));
+      throw new IllegalArgumentException("the input ended without \"snapshot_end\": true");
     }
     if (line == null) {
       return null;

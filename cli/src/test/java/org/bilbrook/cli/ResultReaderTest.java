@@ -54,7 +54,8 @@ class ResultReaderTest {
     ResultReader reader = createReader(PART_OF_A + "}", PART_OF_A);
 
     assertEquals("first", describePart(reader.readResult()));
-    assertThrows(IllegalArgumentException.class, reader::readResult);
+    String message = assertThrows(IllegalArgumentException.class, reader::readResult).getMessage();
+    assertTrue(message.startsWith("line 2") && message.endsWith("from its first part"), message);
   }
 
   @ParameterizedTest

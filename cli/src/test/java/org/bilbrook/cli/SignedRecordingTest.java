@@ -110,7 +110,8 @@ class SignedRecordingTest {
   @Test
   void recordingWithoutItsLastCheckpointIsIncomplete() throws IOException {
     Path recording = directory.resolve("truncated");
-    runSuccessfully("tail", getOption("trader"), "--from=2", "--to=3", "--record", recording);
+    runSuccessfully(
+        "tail", getOption("trader"), "--from=2", "--to=3", "--timeout=0s", "--record", recording);
     assertOutput(0, "No difference", "verify", recording);
     byte[] content = Files.readAllBytes(recording);
 

@@ -58,12 +58,16 @@ public final class SignedRecorder implements Closeable {
   /**
    * Creates {@code file}, which must not exist.
    *
-   * @param timeout the longest wait for the next checkpoint, where a method must wait for one
+   * @param timeout the longest wait for the next checkpoint, where a method must wait for one; zero
+   *     waits without limit
    */
   public SignedRecorder(Credentials credentials, Path file, Duration timeout) throws IOException {
     if (credentials.relays().isEmpty()) {
       throw new IllegalArgumentException(
           "the credentials of firm " + credentials.firm() + " list no relay");
+    }
+    if (timeout.isNegative()) {
+      throw new IllegalArgumentException("timeout is negative: " + timeout);
     }
     this.timeout = timeout;
     caCertificate = credentials.caCertificate();
@@ -144,7 +148,7 @@ public final class SignedRecorder implements Closeable {
         awaitedNumber = firstUnsignedNumber;
         deadlineNs = System.nanoTime() + timeout.toNanos();
       }
-      long remainingNs = deadlineNs - System.nanoTime();
+      long remainingNs = timeout.isZero() ? Long.MAX_VALUE : deadlineNs - System.nanoTime();
       hasFailed = remainingNs <= 0;
       try {
         TimeUnit.NANOSECONDS.timedWait(this, remainingNs);
