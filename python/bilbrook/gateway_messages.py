@@ -98,10 +98,17 @@ def _encode_message(template_id: int, block: bytes, data: bytes) -> bytes:
     return encode_message(SCHEMA_ID, template_id, block, data, SCHEMA_VERSION)
 
 
+def _derive_renewal_secret(token: str, instance_id: int) -> bytes:
+    """The log has the token's hash and `instance_id`, from which this cannot be derived."""
+    return hashlib.sha256(struct.pack("<q", instance_id) + token.encode()).digest()
+
+
 def encode_lease_renewal(token: str, gateway_id: int, instance_id: int, number: int) -> bytes:
     fields = struct.pack("<Hqq", gateway_id, instance_id, number)
     tag = hmac.digest(hashlib.sha256(token.encode()).digest(), fields, "sha256")
-    return _encode_message(LEASE_RENEWAL, fields + tag, b"")
+    return _encode_message(
+        LEASE_RENEWAL, fields + tag + _derive_renewal_secret(token, instance_id), b""
+    )
 
 
 def encode_outcome_request(first_sequence: int, end_sequence: int) -> bytes:
@@ -121,7 +128,7 @@ def encode_logon(
     is_conditional: bool = False,
 ) -> bytes:
     block = struct.pack(
-        "<qqH??qH8x?",
+        "<qqH??qH8s?",
         instance_id,
         attempt,
         gateway_id,
@@ -129,6 +136,7 @@ def encode_logon(
         is_publisher,
         epoch,
         SCHEMA_VERSION,
+        hashlib.sha256(_derive_renewal_secret(token, instance_id)).digest()[:8],
         is_conditional,
     )
     return _encode_message(LOGON, block, b"".join(map(encode_text, (firm, token, receipt))))

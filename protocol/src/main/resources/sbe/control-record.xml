@@ -21,6 +21,7 @@
     <field name="predecessorSourceId" id="9" type="int32" sinceVersion="4"/>
     <field name="predecessorIncarnation" id="10" type="int64" sinceVersion="4"/>
     <field name="predecessorSessionId" id="11" type="int64" sinceVersion="4" description="The client's previous session, while its orders may lack outcomes; otherwise 0"/>
+    <field name="renewalDigest" id="12" type="int64" description="Absent before 0.5.0. Unless it is 0, a lease renewal needs the secret with this digest"/>
   </sbe:message>
   <sbe:message name="HaltRecord" id="41">
     <field name="isHalted" id="1" type="uint8"/>

@@ -19,7 +19,7 @@
     <field name="isPublisher" id="6" type="uint8" description="1 to publish results, 0 to submit orders"/>
     <field name="epoch" id="9" type="int64" description="From the client instance's LogonAccepted, or 0 before the first"/>
     <field name="maxVersion" id="10" type="uint16" description="The newest version that the client supports. The header has the oldest"/>
-    <field name="switchGatewaySequence" id="12" type="int64" description="In a planned move, the first order that takes this connection; otherwise 0"/>
+    <field name="renewalDigest" id="12" type="int64" description="The first bytes of the SHA-256 of LeaseRenewal.secret, or 0 if renewals have no secret"/>
     <field name="isConditional" id="13" type="uint8" description="1 to fail instead of fencing a live client"/>
     <data name="firm" id="7" type="text"/>
     <data name="token" id="8" type="text"/>
@@ -50,6 +50,7 @@
     <field name="clientInstanceId" id="2" type="int64"/>
     <field name="number" id="3" type="int64" description="Increases with each renewal of the client instance, from 1"/>
     <field name="tag" id="4" type="tag" description="HMAC-SHA256 of the fields above, under the SHA-256 of the firm's token"/>
+    <field name="secret" id="5" type="tag" description="The preimage of Logon.renewalDigest. The block of 0.4.0 ends before it"/>
   </sbe:message>
 
   <sbe:message name="OutcomeRequest" id="4" description="Asks for outcomes that the log retains, confirmed or not. At most one is unanswered">

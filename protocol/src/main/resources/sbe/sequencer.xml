@@ -62,6 +62,7 @@
     <field name="cancelsOnDisconnect" id="7" type="Flag" description="The feed gets the end of this session"/>
     <field name="connectTimeNs" id="8" type="int64" description="The market time of the logon; for a client's first, of its connection"/>
     <field name="isConditional" id="20" type="Flag" description="A publisher that must not fence a live one"/>
+    <field name="renewalDigest" id="21" type="int64" description="From the Logon, or 0 below format level 2. The block of 0.4.0 ends before it"/>
   </sbe:message>
   <sbe:message name="ClockSummaryReport" id="5" description="For each gateway about four times a second, and when its flags change. It is sent, and resent, ahead of the fragment during which it was made, and holds from the closedThroughNs of the previous fragment">
     <field name="gatewayId" id="1" type="uint16"/>
@@ -99,6 +100,7 @@
     <field name="gatewayId" id="1" type="uint16"/>
     <field name="clientInstanceId" id="2" type="int64"/>
     <field name="number" id="3" type="int64"/>
+    <field name="secretDigest" id="4" type="int64" description="Of the renewal's secret, or 0 without one. The block of 0.4.0 ends before it"/>
   </sbe:message>
   <sbe:message name="SourceReport" id="8" description="Answers each SourceStatus at once">
     <field name="echoNs" id="1" type="int64" description="The status's leaderTimeNs"/>

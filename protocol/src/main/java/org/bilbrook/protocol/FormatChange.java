@@ -6,7 +6,10 @@ package org.bilbrook.protocol;
  */
 public enum FormatChange {
   /** The log records which replicas export, so that retention waits for an absent one. */
-  LOGGED_EXPORT(2);
+  LOGGED_EXPORT(2),
+
+  /** A lease renewal needs its client's secret, which an ingress of 0.4.0 does not forward. */
+  RENEWAL_SECRET(2);
 
   private final int firstLevel;
 

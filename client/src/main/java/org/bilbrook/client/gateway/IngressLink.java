@@ -16,6 +16,7 @@ import org.bilbrook.client.selection.ServerProgress;
 import org.bilbrook.protocol.DisconnectCode;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
+import org.bilbrook.protocol.LeaseRenewal;
 import org.bilbrook.protocol.sbe.gateway.DisconnectDecoder;
 import org.bilbrook.protocol.sbe.gateway.EndpointsDecoder;
 import org.bilbrook.protocol.sbe.gateway.LogonAcceptedDecoder;
@@ -201,6 +202,7 @@ final class IngressLink implements ConnectionHandler {
             .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())
             .clientInstanceId(instanceId)
             .attempt(attempt)
+            .renewalDigest(LeaseRenewal.computeRenewalDigest(settings.token(), instanceId))
             .gatewayId(settings.gatewayId())
             .isReconnect(encodeFlag(isReconnect))
             .epoch(epoch)

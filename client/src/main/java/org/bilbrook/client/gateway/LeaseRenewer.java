@@ -60,7 +60,7 @@ final class LeaseRenewer implements ConnectionHandler {
       dueNs = nowNs + INTERVAL_NS;
       byte[] message =
           new LeaseRenewal(settings.gatewayId(), instanceId, ++roundNumber)
-              .encode(LeaseRenewal.hashToken(settings.token()));
+              .encodeWithSecret(settings.token());
       var nodes = new HashSet<List<String>>();
       for (int index = 0; index < endpoints.size(); index++) {
         Endpoint endpoint = endpoints.get((int) ((roundNumber + index) % endpoints.size()));

@@ -32,6 +32,9 @@ final class GatewaySession {
   /** When the logon arrived; for a client's first, when its connection was accepted. */
   long connectTimeNs;
 
+  /** That of the logon, or 0 while an ingress of 0.4.0 may receive the lease renewals. */
+  long renewalDigest;
+
   Firm firm;
   boolean isEstablished;
   boolean isMoveRequested;

@@ -250,6 +250,7 @@ final class LeaderLink {
             .sessionId(session.sessionId)
             .clientInstanceId(session.logon.clientInstanceId())
             .attempt(session.logon.attempt())
+            .renewalDigest(session.renewalDigest)
             .cancelsOnDisconnect(session.cancelsOnDisconnect ? Flag.YES : Flag.NO)
             .connectTimeNs(marketClock.getTimeNs() - (clock.nanoTime() - session.connectTimeNs))
             .isPublisher(session.isPublisher() ? Flag.YES : Flag.NO)
@@ -262,7 +263,7 @@ final class LeaderLink {
   }
 
   /** Without a leader no lease runs, so the renewal is dropped. */
-  void sendLeaseRenewal(LeaseRenewal renewal) {
+  void sendLeaseRenewal(LeaseRenewal renewal, long secretDigest) {
     Connection connection = getConnection();
     if (connection != null) {
       RenewalReportEncoder message =
@@ -270,7 +271,8 @@ final class LeaderLink {
               .wrapAndApplyHeader(scratch, 0, headerEncoder)
               .gatewayId(renewal.gatewayId())
               .clientInstanceId(renewal.clientInstanceId())
-              .number(renewal.number());
+              .number(renewal.number())
+              .secretDigest(secretDigest);
       connection.send(scratch, 0, message.limit());
     }
   }

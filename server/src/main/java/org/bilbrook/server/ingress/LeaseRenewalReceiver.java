@@ -33,6 +33,6 @@ final class LeaseRenewalReceiver {
       throw new FormatException(
           "a renewal for gateway " + renewal.gatewayId() + " has a wrong tag");
     }
-    leader.sendLeaseRenewal(renewal);
+    leader.sendLeaseRenewal(renewal, LeaseRenewal.readSecretDigest(buffer, offset));
   }
 }

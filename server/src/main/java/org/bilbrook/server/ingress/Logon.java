@@ -14,6 +14,7 @@ record Logon(
     boolean isPublisher,
     boolean isConditional,
     long epoch,
+    long renewalDigest,
     String firmName,
     String token,
     String receipt)
@@ -40,6 +41,7 @@ record Logon(
         message.isPublisher() != 0,
         message.isConditional() != 0,
         message.epoch(),
+        message.renewalDigest(),
         readFirmName(buffer, firmOffset, limit),
         GatewayMessages.readText(buffer, tokenOffset, limit),
         GatewayMessages.readText(

@@ -15,6 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.protocol.DisconnectCode;
+import org.bilbrook.protocol.FormatChange;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
@@ -22,6 +23,7 @@ import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LogonAcceptedDecoder;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
+import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +117,10 @@ final class SessionTable {
             limits,
             clocks.createEstimator(logon.gatewayId(), firm.id()),
             closer.addWindow(logon, firm.id(), config.marketClock().toMarketTimeNs(nowNs)));
+    LiveTopology topology = config.topology();
+    if (topology == null || FormatChange.RENEWAL_SECRET.isEnabledAt(topology.get().formatLevel())) {
+      session.renewalDigest = logon.renewalDigest();
+    }
     session.connectTimeNs = connectTimeNs;
     session.lastFrameTimeNs = nowNs;
     session.lastReplyTimeNs = nowNs;

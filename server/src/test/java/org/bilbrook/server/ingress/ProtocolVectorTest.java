@@ -28,7 +28,18 @@ class ProtocolVectorTest {
     UnsafeBuffer message = readVector("Logon");
 
     assertEquals(
-        new Logon(7, 258, 1, false, false, false, 0, "acme", "t0", "r1"),
+        new Logon(
+            7,
+            258,
+            1,
+            false,
+            false,
+            false,
+            0,
+            LeaseRenewal.computeRenewalDigest("t0", 258),
+            "acme",
+            "t0",
+            "r1"),
         Logon.decode(message, 0, message.capacity()));
   }
 
@@ -55,6 +66,9 @@ class ProtocolVectorTest {
 
     assertEquals(new LeaseRenewal(7, 258, 1), renewal);
     assertTrue(renewal.verifyTag(message, 0, LeaseRenewal.hashToken("t0")));
+    assertEquals(message, new UnsafeBuffer(renewal.encodeWithSecret("t0")));
+    assertEquals(
+        LeaseRenewal.computeRenewalDigest("t0", 258), LeaseRenewal.readSecretDigest(message, 0));
   }
 
   @Test

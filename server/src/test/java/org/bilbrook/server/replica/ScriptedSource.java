@@ -117,6 +117,7 @@ final class ScriptedSource implements ConnectionHandler {
             .sessionId(sessionId)
             .clientInstanceId(instanceId)
             .attempt(attempt)
+            .renewalDigest(0)
             .isPublisher(isPublisher ? Flag.YES : Flag.NO)
             .cancelsOnDisconnect(cancelsOnDisconnect ? Flag.YES : Flag.NO)
             .isConditional(Flag.NO)

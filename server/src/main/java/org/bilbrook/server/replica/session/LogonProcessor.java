@@ -200,6 +200,7 @@ final class LogonProcessor {
         isSameInstance ? previous.firstConnectTimeNs() : request.connectTimeNs(),
         request.attempt(),
         request.cancelsOnDisconnect() ? Session.EndState.CONNECTED : Session.EndState.NONE,
+        request.renewalDigest(),
         predecessor);
   }
 

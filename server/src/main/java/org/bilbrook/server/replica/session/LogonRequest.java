@@ -19,6 +19,7 @@ record LogonRequest(
     boolean isPublisher,
     boolean isConditional,
     boolean cancelsOnDisconnect,
+    long renewalDigest,
     long connectTimeNs,
     long receiveTimeNs) {
 
@@ -33,6 +34,9 @@ record LogonRequest(
         decoder.isPublisher() == Flag.YES,
         decoder.isConditional() == Flag.YES,
         decoder.cancelsOnDisconnect() == Flag.YES,
+        decoder.encodedLength() > LogonRequestDecoder.renewalDigestEncodingOffset()
+            ? decoder.renewalDigest()
+            : 0,
         Math.min(decoder.connectTimeNs(), receiveTimeNs),
         receiveTimeNs);
   }
@@ -54,6 +58,7 @@ record LogonRequest(
             isPublisher,
             isConditional,
             cancelsOnDisconnect,
+            renewalDigest,
             Math.min(connectTimeNs, marketTimeNs),
             marketTimeNs);
   }

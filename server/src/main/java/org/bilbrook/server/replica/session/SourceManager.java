@@ -157,7 +157,12 @@ public final class SourceManager {
   }
 
   public void onLeaseRenewal(RenewalReportDecoder renewal) {
-    if (renewal.clientInstanceId() == sessions.getSession(renewal.gatewayId()).clientInstanceId()) {
+    Session session = sessions.getSession(renewal.gatewayId());
+    boolean hasSecret =
+        renewal.encodedLength() > RenewalReportDecoder.secretDigestEncodingOffset()
+            && renewal.secretDigest() == session.renewalDigest();
+    if (renewal.clientInstanceId() == session.clientInstanceId()
+        && (hasSecret || session.renewalDigest() == 0)) {
       sessions.getEnds().applyRenewal(renewal.gatewayId(), renewal.number());
     }
   }

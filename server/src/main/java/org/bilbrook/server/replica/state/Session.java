@@ -9,6 +9,7 @@ import org.bilbrook.protocol.sbe.control.SessionRecordEncoder;
  *
  * @param firstConnectTimeNs the market time at which the client instance connected for its first
  *     logged logon, or 0 if the record is older than version 3
+ * @param renewalDigest unless it is 0, a lease renewal needs the secret with this digest
  * @param predecessor the client's previous session, while its orders may lack outcomes
  */
 public record Session(
@@ -19,6 +20,7 @@ public record Session(
     long firstConnectTimeNs,
     long attempt,
     EndState endState,
+    long renewalDigest,
     Predecessor predecessor) {
   public record Predecessor(int sourceId, long incarnation, long sessionId) {
     public static final Predecessor NONE = new Predecessor(0, 0, 0);
@@ -31,7 +33,8 @@ public record Session(
     DISCONNECTED
   }
 
-  public static final Session NONE = new Session(0, 0, 0, 0, 0, 0, EndState.NONE, Predecessor.NONE);
+  public static final Session NONE =
+      new Session(0, 0, 0, 0, 0, 0, EndState.NONE, 0, Predecessor.NONE);
 
   static Session decode(SessionRecordDecoder decoder) {
     return new Session(
@@ -44,6 +47,9 @@ public record Session(
             : decoder.firstConnectTimeNs(),
         decoder.attempt(),
         decoder.actingVersion() == 1 ? EndState.NONE : EndState.values()[decoder.endState()],
+        decoder.encodedLength() > SessionRecordDecoder.renewalDigestEncodingOffset()
+            ? decoder.renewalDigest()
+            : 0,
         decoder.actingVersion() < SessionRecordDecoder.predecessorSessionIdSinceVersion()
             ? Predecessor.NONE
             : new Predecessor(
@@ -62,6 +68,7 @@ public record Session(
         .clientInstanceId(clientInstanceId)
         .firstConnectTimeNs(firstConnectTimeNs)
         .attempt(attempt)
+        .renewalDigest(renewalDigest)
         .predecessorSourceId(predecessor.sourceId)
         .predecessorIncarnation(predecessor.incarnation)
         .predecessorSessionId(predecessor.sessionId)
@@ -85,6 +92,7 @@ public record Session(
             firstConnectTimeNs,
             attempt,
             endState,
+            renewalDigest,
             Predecessor.NONE)
         .toDisconnected();
   }
@@ -103,6 +111,7 @@ public record Session(
         firstConnectTimeNs,
         attempt,
         newState,
+        renewalDigest,
         predecessor);
   }
 
@@ -128,6 +137,7 @@ public record Session(
         firstConnectTimeNs,
         attempt,
         endState,
+        renewalDigest,
         Predecessor.NONE);
   }
 }

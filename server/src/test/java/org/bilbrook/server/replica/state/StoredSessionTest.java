@@ -30,6 +30,7 @@ class StoredSessionTest {
             firstConnectTimeNs,
             5,
             Session.EndState.CONNECTED,
+            0,
             Session.Predecessor.NONE),
         Session.decode(decoder));
   }
