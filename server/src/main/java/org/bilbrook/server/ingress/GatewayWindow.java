@@ -37,6 +37,12 @@ final class GatewayWindow {
   /** The mean of the longest time for which this gateway holds a slot open between two frames. */
   long meanWaitNs;
 
+  /**
+   * The start of a stall of the worker, until the gateway is punctual again; else {@link
+   * Long#MAX_VALUE}. Its orders since then may have waited behind a full socket buffer.
+   */
+  long workerStallStartNs = Long.MAX_VALUE;
+
   /** The session whose connection has closed, while slots still wait for this window; else 0. */
   long disconnectedSessionId;
 
@@ -66,6 +72,7 @@ final class GatewayWindow {
     // A watermark that is late on arrival continues the stall.
     if (dueNs >= nowNs) {
       stallChargeNs = 0;
+      workerStallStartNs = Long.MAX_VALUE;
     }
   }
 

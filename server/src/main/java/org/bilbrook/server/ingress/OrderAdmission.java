@@ -116,7 +116,7 @@ final class OrderAdmission {
           Math.max(earliestTimeNs, Math.min(promisedNs, session.window.watermarkNs) - maxRaiseNs);
     }
     latestTimeNs = marketTimeNs + maxWindowNs;
-    backlogStartNs = session.backlogStartNs;
+    backlogStartNs = Math.min(session.backlogStartNs, session.window.workerStallStartNs);
     long tokenCount = session.limits.getOrderTokenCount(nowNs);
     if (tokenCount >= frame.orderCount
         && !isLimitedToCancels

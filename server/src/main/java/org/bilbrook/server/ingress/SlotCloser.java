@@ -27,6 +27,9 @@ final class SlotCloser {
 
   private static final int CREDIT_CAPACITY_IN_WINDOWS = 4;
 
+  /** A shorter stall of this worker fills no gateway's socket buffer. */
+  private static final int MIN_BLOCKING_STALL_IN_WINDOWS = 4;
+
   /** Fewer firms cannot lengthen the frame interval of the others by being late. */
   private static final int MIN_CONGESTED_FIRM_COUNT = 4;
 
@@ -163,6 +166,9 @@ final class SlotCloser {
     int previousHoldingGatewayId = holdingGatewayId;
     holdingGatewayId = FragmentWriter.NO_GATEWAY_ID;
     maxScanGapNs = Math.max(maxScanGapNs, nowNs - previousScanTimeNs);
+    if (nowNs - previousScanTimeNs > MIN_BLOCKING_STALL_IN_WINDOWS * maxWindowNs) {
+      recordWorkerStall(previousScanTimeNs);
+    }
     previousScanTimeNs = nowNs;
     boolean isInGrace = drainTimeNs < graceEndNs;
     for (int index = 0; index < windows.size(); index++) {
@@ -213,6 +219,13 @@ final class SlotCloser {
     lastGatewayId = hasStalled ? FragmentWriter.NO_GATEWAY_ID : previousHoldingGatewayId;
     maxScanGapNs = 0;
     return true;
+  }
+
+  private void recordWorkerStall(long startNs) {
+    for (int index = 0; index < windows.size(); index++) {
+      GatewayWindow window = windows.get(index);
+      window.workerStallStartNs = Math.min(window.workerStallStartNs, startNs);
+    }
   }
 
   /** Returns the lower of the two times, and notes {@code window} if that is {@code limitNs}. */

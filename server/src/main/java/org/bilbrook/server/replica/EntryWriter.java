@@ -117,6 +117,8 @@ final class EntryWriter {
     SegmentContext context = state.getUnloggedContext();
     if (context != null && !context.equals(writtenContext) && control.tryWriteContext(context)) {
       writtenContext = context;
+      // Retention can leave only this segment, which must then show which outcomes have expired.
+      unindexedLength = Integer.MAX_VALUE;
     }
     histories.writeChanges(control);
     if (unindexedLength >= OutcomeIndex.computeIntervalLength(indexRecordLength)) {

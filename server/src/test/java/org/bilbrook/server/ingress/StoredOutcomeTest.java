@@ -87,6 +87,20 @@ class StoredOutcomeTest {
   }
 
   @Test
+  void reportsExpiredOutcomesIfOnlyShortSegmentRemains() {
+    fixture.gateways.getLast().setOrderRate(0);
+    fixture.runMilliseconds(50);
+    fixture.leader.expireEntries();
+    fixture.leader.getSequencer().createSnapshot();
+
+    SimulatedGateway gateway = fixture.logOn(0, it -> it.withOutcomesFrom(5));
+    fixture.runMilliseconds(1000);
+
+    assertEquals(1, gateway.expiredRanges.size());
+    assertEquals(0, gateway.client.getOutstandingCount());
+  }
+
+  @Test
   void rejectsSequenceBeyondNextOrder() {
     var settings = fixture.createSettings("firm0", OrderEntryFixture.TOKEN, 0);
     SimulatedGateway gateway = fixture.startGateway(settings.withOutcomesFrom(ORDER_COUNT + 2));

@@ -1,0 +1,11 @@
+# A paused worker called the orders that it had blocked late
+
+Seen once by an independent model tester: an ingress was paused for 2.1 s during an outage of the leader, and then refused 37,435 punctual orders of two heavy gateways as `WINDOW_CLOSED`.
+
+**Cause.** A resumed worker reads its sockets before it closes slots, so light gateways lose nothing. A heavy gateway's socket buffer was full, and the rest of its backlog arrived after that pass.
+
+**Fix.** After a stall of four windows, a worker refuses a session's orders from that stall as `OVERLOADED`, until the session is punctual again. They also no longer count as evidence of backdating.
+
+**Still refused.** The worker could wait for the backlog, but a firm could then fill its buffer on purpose and backdate across the whole stall, with what it learns after it. With a leader, the gateway is handed over instead.
+
+**Test.** `PausedWorkerTest`.
