@@ -358,6 +358,7 @@ class Gateway:
                 first_sequence - 1, is_automatic=self._confirmation.is_automatic
             )
             self._receiver = self._create_receiver(first_sequence)
+            self._logon_outcome_sequence = first_sequence
             self._epoch = epoch
             self._has_progress.set()
         elif epoch != self._epoch:

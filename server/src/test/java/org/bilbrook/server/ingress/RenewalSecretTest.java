@@ -15,7 +15,7 @@ class RenewalSecretTest {
   private static final int RENEWAL_DIGEST_OFFSET = 38;
   private static final short BLOCK_LENGTH_WITHOUT_SECRET = 50;
 
-  private enum Secret {
+  enum Secret {
     AUTHENTIC,
     WRONG,
     ABSENT
