@@ -114,10 +114,8 @@ class ChangedClusterRollbackTest {
   @Test
   void receiptRevealsPreviousEpochAfterReplicaHasMoved() {
     restoreBackup(oldDisks.getFirst());
-    moveNodes(it -> it.name().equals("replica-3"), 1000);
-    startServices();
     assertGatewayTrades();
-    stopCluster();
+    moveNodes(it -> it.name().equals("replica-3"), 1000);
     eraseEvidenceExcept(gateway);
     setReplicaDisks(oldDisks);
     startServices();
