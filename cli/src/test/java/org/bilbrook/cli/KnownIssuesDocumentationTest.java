@@ -9,81 +9,84 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Compares docs/known-issues.md with the README and with the tests that are expected failures. */
+/** Compares the README's known issues with the expected failures and the journal's open bugs. */
 class KnownIssuesDocumentationTest {
   private static final Path REPOSITORY = Path.of("..");
   private static final Pattern ANNOTATION = Pattern.compile("@ExpectedFailure\\(\\s*\"([^\"]+)\"");
-  private static final Pattern JOURNAL_LINK = Pattern.compile("\\(\\.\\./(journal/[^)#]+)");
-  private static final Pattern TEST_CLASS = Pattern.compile("`(\\w+Test)`");
-  private static final String SECTION_WITHOUT_TESTS = "Not reproduced in a deterministic test";
-  private static final Set<String> README_SECTIONS = Set.of("Lost data", "Wrong order or answer");
+  private static final Pattern SECTION = Pattern.compile("(?ms)^## Known issues$(.*?)^## ");
+  private static final Pattern ROW =
+      Pattern.compile("\\| \\[.+?]\\((journal/[^)#]+)[^|]+\\| [^|]+ \\| ([^|]+) \\|");
+  private static final Pattern OPEN_STATUS = Pattern.compile("(?m)^(# Open:|\\*\\*Open\\b)");
 
-  private record Row(String section, List<String> journalFiles, Set<String> testClasses) {}
+  private record Row(String journalFile, String testCell) {}
 
   private record AnnotatedTest(String testClass, String journalFile) {}
 
   @Test
-  void readmeStatesRowCount() throws IOException {
-    assertEquals(
-        List.of(Integer.toString(readRows().size())),
-        findGroups(Pattern.compile("(\\d+) open bugs?"), readFile("README.md")),
-        "the count of open bugs in README.md differs from the rows of docs/known-issues.md");
-  }
-
-  @Test
-  void readmeListsExactlyTheBugsThatLoseDataOrAnswerWrongly() throws IOException {
-    assertEquals(
-        readRows().stream()
-            .filter(row -> README_SECTIONS.contains(row.section()))
-            .map(row -> row.journalFiles().getFirst())
-            .toList(),
-        findGroups(Pattern.compile("(?m)^- \\[[^]]+]\\((journal/[^)#]+)"), readFile("README.md")));
+  void eachJournalFileHasAtMostOneRow() throws IOException {
+    List<String> journalFiles = readRowJournalFiles();
+    assertEquals(journalFiles.stream().distinct().toList(), journalFiles);
   }
 
   @Test
   void eachRowNamesExactlyTheClassesOfItsExpectedFailures() throws IOException {
     List<AnnotatedTest> tests = findExpectedFailures();
     for (Row row : readRows()) {
-      Set<String> annotatedClasses = new TreeSet<>();
-      tests.stream()
-          .filter(test -> row.journalFiles().contains(test.journalFile()))
-          .forEach(test -> annotatedClasses.add(test.testClass()));
-      assertEquals(annotatedClasses, row.testClasses(), "the test classes of " + row);
+      List<String> classes =
+          tests.stream()
+              .filter(test -> test.journalFile().equals(row.journalFile()))
+              .map(test -> "`" + test.testClass() + "`")
+              .distinct()
+              .sorted()
+              .toList();
       assertEquals(
-          row.section().equals(SECTION_WITHOUT_TESTS),
-          annotatedClasses.isEmpty(),
-          "exactly the rows under \"" + SECTION_WITHOUT_TESTS + "\" may lack a test: " + row);
+          classes.isEmpty() ? "None" : String.join(", ", classes),
+          row.testCell(),
+          "the test classes in the row of " + row.journalFile());
     }
   }
 
   @Test
-  void eachExpectedFailureIsKnownIssueOrLimit() throws IOException {
+  void eachExpectedFailureHasRow() throws IOException {
     List<AnnotatedTest> tests = findExpectedFailures();
     assertFalse(tests.isEmpty(), "no test source matches " + ANNOTATION);
-    String pages = readFile("docs/known-issues.md") + readFile("docs/concepts/limits.md");
-    for (AnnotatedTest test : tests) {
-      assertTrue(
-          pages.contains(test.journalFile()),
-          "neither docs/known-issues.md nor docs/concepts/limits.md links to the entry of " + test);
+    List<String> journalFiles = readRowJournalFiles();
+    assertEquals(
+        List.of(),
+        tests.stream().filter(test -> !journalFiles.contains(test.journalFile())).toList(),
+        "expected failures without a row in the known issues of README.md");
+  }
+
+  @Test
+  void eachOpenJournalFileHasRow() throws IOException {
+    List<String> journalFiles = readRowJournalFiles();
+    try (Stream<Path> files = Files.list(REPOSITORY.resolve("journal/bugs"))) {
+      for (Path file : files.toList()) {
+        String journalFile = "journal/bugs/" + file.getFileName();
+        assertTrue(
+            journalFiles.contains(journalFile)
+                || !OPEN_STATUS.matcher(readFile(journalFile)).find(),
+            journalFile + " is open, but has no row in the known issues of README.md");
+      }
     }
+  }
+
+  private static List<String> readRowJournalFiles() throws IOException {
+    return readRows().stream().map(Row::journalFile).toList();
   }
 
   private static List<Row> readRows() throws IOException {
     List<Row> rows = new ArrayList<>();
-    String section = "";
-    for (String line : readFile("docs/known-issues.md").lines().toList()) {
-      if (line.startsWith("## ")) {
-        section = line.substring("## ".length());
-      } else if (line.startsWith("| ") && !line.startsWith("| What happens")) {
-        rows.add(
-            new Row(
-                section, findGroups(JOURNAL_LINK, line), Set.copyOf(findGroups(TEST_CLASS, line))));
+    for (String line : findGroups(SECTION, readFile("README.md")).getFirst().lines().toList()) {
+      if (line.startsWith("| ") && !line.startsWith("| What happens")) {
+        Matcher matcher = ROW.matcher(line);
+        assertTrue(matcher.matches(), "the row does not match " + ROW + ": " + line);
+        rows.add(new Row(matcher.group(1), matcher.group(2)));
       }
     }
     return rows;
