@@ -6,7 +6,7 @@
 
 **Cause.** `AdminClient`, `FirmManager`, `LogOperations` and `status` each read the list of nodes from the file.
 
-**Fix.** They use `ClusterResolver`; see [one resolver](../address-resolver.md). `upgrade finalize` counts every member.
+**Fix.** They use `ClusterResolver`; see [one resolver](../address-resolver.md). `upgrade finalize` counts every member, and `member remove` works with a file that lacks the successor.
 
 **Test.** `MovedNodeTest.replicasFindEachOtherWithoutLeaderAndCommandsFollowThem`, `MemberCommandTest.completesInterruptedCommandsAndRefusesUnsafeOnes`.
 

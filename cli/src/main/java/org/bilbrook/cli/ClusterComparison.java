@@ -99,6 +99,15 @@ final class ClusterComparison {
         .toList();
   }
 
+  /** Returns the lines for {@link #findMemberDifferences}; empty without any. */
+  static String formatMemberDifferences(List<String> differences) {
+    return differences.isEmpty()
+        ? ""
+        : "This cluster file differs from the members:\n  "
+            + String.join("\n  ", differences)
+            + "\n";
+  }
+
   /**
    * Describes each difference between {@code file} and the nodes' {@link ClusterValues}. The entry
    * of an ingress or a relay is left out if {@code file} agrees with the log, which every node

@@ -15,10 +15,12 @@ import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.MemberClient;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.ConfigException;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.MemberChanges;
+import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.replica.log.ReplicaRequests;
 import org.bilbrook.server.setup.ClusterFileEditor;
@@ -93,6 +95,7 @@ final class MemberManager {
     }
     loadFile().addNode(node).writeFile();
     printStartInstructions(edited, name);
+    printDifferences();
   }
 
   void removeMember(String name, RemovalOptions removal) throws IOException {
@@ -105,7 +108,7 @@ final class MemberManager {
     if (!isUnknown) {
       changes.removeMember(topology, name);
     }
-    loadFile().replaceNode(name, null);
+    removeEntry(name);
     if (member != null) {
       if (!removal.isForced && topology.listServers(member.role()).contains(member)) {
         moveClients(member, removal.timeout);
@@ -154,6 +157,7 @@ final class MemberManager {
     loadFile().replaceNode(oldName, node).writeFile();
     System.out.println("Removed " + oldName + ". Disable its service, and delete its key.");
     printStartInstructions(edited, newName);
+    printDifferences();
   }
 
   /**
@@ -185,8 +189,30 @@ final class MemberManager {
   }
 
   private void finishRemoval(String name) throws IOException {
-    loadFile().replaceNode(name, null).writeFile();
+    removeEntry(name).writeFile();
     System.out.println("Removed " + name + ". Disable its service, and delete its key.");
+    printDifferences();
+  }
+
+  /** Keeps the entry if the file would be invalid without it, and lacks another member. */
+  private ClusterFileEditor removeEntry(String name) throws IOException {
+    ClusterFileEditor editor = loadFile();
+    try {
+      return editor.replaceNode(name, null);
+    } catch (ConfigException e) {
+      if (topology.members().stream().allMatch(it -> file.findNode(it.name()) != null)) {
+        throw e;
+      }
+      return editor;
+    }
+  }
+
+  /** The operator is about to copy the file to other hosts. */
+  private void printDifferences() throws IOException {
+    MemberView members = MemberView.fromTopology(0, leader.fetchTopology());
+    System.out.print(
+        ClusterComparison.formatMemberDifferences(
+            ClusterComparison.findMemberDifferences(loadFile().cluster(), members)));
   }
 
   private void checkListedEntry(NodeConfig node) {

@@ -86,10 +86,7 @@ final class StatusCommand implements Callable<Integer> {
       System.out.print("\n" + status.formatAllGateways());
     }
     conflicts.forEach(conflict -> System.out.println("Duplicate identity: " + conflict + "."));
-    if (!memberDifferences.isEmpty()) {
-      System.out.println("This cluster file differs from the members:");
-      memberDifferences.forEach(difference -> System.out.println("  " + difference));
-    }
+    System.out.print(ClusterComparison.formatMemberDifferences(memberDifferences));
     if (!differences.isEmpty()) {
       System.out.println("Some nodes started with another cluster file:");
       differences.forEach(difference -> System.out.println("  " + difference));

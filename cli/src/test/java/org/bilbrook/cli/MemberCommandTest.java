@@ -149,8 +149,14 @@ class MemberCommandTest {
     try (var feed = new FeedRecorder(firms.getLast());
         var sender = new OrderSender(firms.getFirst(), 0)) {
       sender.awaitAcknowledgements(100);
+      String original = Files.readString(file);
       addReplica("replica-4");
       assertEquals("learner", findState("replica-4"));
+      String extended = Files.readString(file);
+      Files.writeString(file, original);
+      String output = runCommand("member", "replace", "replica-1", "replica-4");
+      assertTrue(output.contains("node replica-4 is absent in this file"), output);
+      Files.writeString(file, extended);
       runCommand("member", "replace", "replica-1", "replica-4");
       assertTrue(Files.exists(file.resolveSibling("fences/replica-4")));
       String status = runCommand("status", "--wait=90s");
