@@ -27,6 +27,8 @@ None of these was timed. They were decided by reading, and checked by the tests 
 | The nodes that `status` asks | Only the members | Rejected. An ingress or relay that a restore has erased from the log is still a witness |
 | | **Also the file's other ingresses and relays, unless they are removed** | Chosen |
 
+**A wrong guess.** The first version read the topology of 0.4.0 only from its leader. A run of the new commands against nodes of 0.4.0, whose leader had moved, found none.
+
 ## Limits
 
 - A restore and a forced recovery take their voters from the replicas' files, because the log is what is in doubt. `status` lists a file with other replicas.
@@ -34,4 +36,4 @@ None of these was timed. They were decided by reading, and checked by the tests 
 
 ## Tests
 
-`TopologyTest`, `AddressReportTest` and `ReconnectingLinkTest`, and `MovedNodeTest` and `MemberCommandTest` on real processes.
+`TopologyTest`, `AddressReportTest`, `LeaderSearchTest` and `ReconnectingLinkTest`, and `MovedNodeTest` and `MemberCommandTest` on real processes.

@@ -21,6 +21,7 @@ import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.node.topology.Topology;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the members, their addresses and the leader for a command. The cluster file only leads to a
@@ -60,23 +61,23 @@ final class ClusterResolver {
     Map<String, String> reasons = new LinkedHashMap<>();
     List<MemberView> views = new ArrayList<>();
     while (askedReplicas.addAll(view.listReplicas(file))) {
-      for (var entry :
-          callNodes(view.listReplicas(file), replyTimeout, this::isLeader).entrySet()) {
+      var replies = callNodes(view.listReplicas(file), replyTimeout, this::isLeader);
+      for (var entry : replies.entrySet()) {
         JsonNode health = entry.getValue().result();
         if (health != null && isLeader(health)) {
-          adoptView(fetchLeaderView(entry.getKey(), health, replyTimeout));
+          adoptView(
+              Objects.requireNonNullElse(fetchView(entry.getKey(), health, replyTimeout), view));
           return new Resolution(view, entry.getKey(), reasons);
         }
         reasons.put(entry.getKey().name(), describeReply(entry.getValue()));
-        addView(views, entry.getValue());
       }
+      addViews(views, replies, replyTimeout);
       if (views.stream().allMatch(it -> it.version() == 0)) {
         // Every replica of the file may have been replaced.
         List<NodeConfig> others =
             cluster.getNodes().stream().filter(it -> it.role() != NodeRole.REPLICA).toList();
-        callNodes(others, replyTimeout, ClusterResolver::hasTopology)
-            .values()
-            .forEach(reply -> addView(views, reply));
+        addViews(
+            views, callNodes(others, replyTimeout, ClusterResolver::hasTopology), replyTimeout);
       }
       if (!views.isEmpty()) {
         adoptView(selectView(views));
@@ -127,18 +128,20 @@ final class ClusterResolver {
     cluster = newView.applyTo(file);
   }
 
-  /** A leader of 0.4.0 has its topology only in its status. */
-  private MemberView fetchLeaderView(NodeConfig leader, JsonNode health, Duration timeout)
+  /** Returns null for an ingress or a relay of 0.4.0. Its replicas have a view in their status. */
+  private @Nullable MemberView fetchView(NodeConfig node, JsonNode health, Duration timeout)
       throws IOException {
     if (health.has(NodeHealth.MEMBERS_KEY)) {
       return parseView(health.get(NodeHealth.MEMBERS_KEY));
     }
     Reply reply =
-        client.callNodes(List.of(leader), NodeHealth.STATUS_COMMAND, Map.of(), timeout).get(leader);
+        client.callNodes(List.of(node), NodeHealth.STATUS_COMMAND, Map.of(), timeout).get(node);
     JsonNode status = Objects.requireNonNull(reply).result();
-    return status != null && status.has(TopologyService.STATUS_SECTION)
-        ? parseView(status.get(TopologyService.STATUS_SECTION))
-        : view;
+    if (status == null || !status.has(TopologyService.STATUS_SECTION)) {
+      return null;
+    }
+    return MemberView.fromTopology(
+        getEpoch(health), parseView(status.get(TopologyService.STATUS_SECTION)).toTopology());
   }
 
   /** Epochs have no order, but a new one needs a majority. */
@@ -152,11 +155,17 @@ final class ClusterResolver {
             .thenComparingLong(MemberView::version));
   }
 
-  private void addView(List<MemberView> views, Reply reply) {
-    if (reply.result() != null
-        && reply.result().has(NodeHealth.MEMBERS_KEY)
-        && isSameHistory(reply.result())) {
-      views.add(parseView(reply.result().get(NodeHealth.MEMBERS_KEY)));
+  private void addViews(List<MemberView> views, Map<NodeConfig, Reply> replies, Duration timeout)
+      throws IOException {
+    for (var entry : replies.entrySet()) {
+      JsonNode health = entry.getValue().result();
+      MemberView nodeView =
+          health != null && isSameHistory(health)
+              ? fetchView(entry.getKey(), health, timeout)
+              : null;
+      if (nodeView != null) {
+        views.add(nodeView);
+      }
     }
   }
 
@@ -169,7 +178,10 @@ final class ClusterResolver {
   }
 
   private static long getEpoch(JsonNode health) {
-    return health.path(NodeHealth.MEMBERS_KEY).path("epoch").asLong();
+    return health
+        .path(NodeHealth.MEMBERS_KEY)
+        .path("epoch")
+        .asLong(NodeHealth.fromJson(health).registryEpoch());
   }
 
   private boolean isLeader(JsonNode health) {

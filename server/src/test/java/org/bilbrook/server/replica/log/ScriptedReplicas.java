@@ -25,6 +25,7 @@ import org.bilbrook.transport.Security;
 final class ScriptedReplicas implements AutoCloseable {
   final AdminClient client;
   volatile String leaderName = "replica-1";
+  volatile long leaderEpoch = 1;
 
   private final PortAllocator ports = new PortAllocator();
   private final NioNetwork network = new NioNetwork();
@@ -43,7 +44,13 @@ final class ScriptedReplicas implements AutoCloseable {
     }
     addCommand(
         NodeHealth.COMMAND,
-        (name, _) -> new NodeHealth(true, name.equals(leaderName), 1, 1, List.of()));
+        (name, _) ->
+            new NodeHealth(
+                true,
+                name.equals(leaderName),
+                1,
+                name.equals(leaderName) ? leaderEpoch : 1,
+                List.of()));
     loop =
         EventLoop.start(
             "scripted-replicas",

@@ -1,0 +1,59 @@
+package org.bilbrook.server.replica.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.CloseHelper;
+import org.bilbrook.server.node.TopologyService;
+import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.admin.NodeHealth;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.topology.Topology;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The replicas answer as those of 0.4.0 do, and the operator's file lacks the leader. */
+class LeaderSearchTest {
+  private ScriptedReplicas replicas;
+  private AdminClient client;
+
+  @BeforeEach
+  void startReplicas(@TempDir Path directory) throws IOException {
+    replicas = new ScriptedReplicas(directory);
+    ClusterConfig file = replicas.client.getFile();
+    Topology topology = Topology.fromCluster(file).withVersion(1);
+    replicas.addCommand(
+        NodeHealth.STATUS_COMMAND, (_, _) -> Map.of(TopologyService.STATUS_SECTION, topology));
+    client = AdminClient.open(topology.removeMembers(Set.of(replicas.leaderName)).applyTo(file));
+  }
+
+  @AfterEach
+  void stopReplicas() {
+    CloseHelper.closeAll(client, replicas);
+  }
+
+  @Test
+  void findsLeaderThroughTopologyOfFollower() throws IOException {
+    assertEquals(replicas.leaderName, client.findLeader(Duration.ofSeconds(60)).name());
+  }
+
+  @Test
+  void ignoresLeaderWhoseEpochNoNodeOfFileHas() throws IOException {
+    replicas.leaderEpoch = 2;
+
+    AdminClient.Resolution resolution = client.resolveMembers(Duration.ofSeconds(60));
+
+    assertTrue(
+        resolution.reasons().get(replicas.leaderName).startsWith("has epoch 2"),
+        resolution::toString);
+    assertThrows(IOException.class, () -> client.findLeader(Duration.ZERO));
+  }
+}
