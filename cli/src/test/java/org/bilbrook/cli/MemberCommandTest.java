@@ -19,8 +19,6 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.local.LocalCluster;
 import org.bilbrook.local.LocalNode;
-import org.bilbrook.server.node.admin.CertificateAuthority;
-import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.FirmSpec;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.setup.LocalTopology;
@@ -130,7 +128,9 @@ class MemberCommandTest {
     assertRefusal("use a new name", "add", "second", "--role=ingress", "--host=127.0.0.1");
 
     // A restore leaves the certificate of a node that the log does not know.
-    new CertificateAuthority(new CertificateStore(cluster.getConfig())).issueCertificate("erased");
+    Files.copy(
+        file.resolveSibling("certificates/second.pem"),
+        file.resolveSibling("certificates/erased.pem"));
     assertTrue(runCommand("member", "list").contains("erased has a certificate, but is no member"));
     runCommand("member", "remove", "erased");
     assertFalse(runCommand("member", "list").contains("erased"));
