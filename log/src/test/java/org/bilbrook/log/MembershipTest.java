@@ -103,6 +103,22 @@ class MembershipTest {
   }
 
   @Test
+  void spareReplacesVoterWithHungDisk() {
+    startCluster(3);
+    SimulatedReplica hung = cluster.listFollowers().getFirst();
+    hung.setDiskHung(true);
+    cluster.runForMs(6000);
+    assertEquals(cluster.listNames(), getConfiguration().newVoters().names());
+
+    cluster.addLearner();
+    cluster.runForMs(1000);
+
+    assertEquals(List.of(hung.getName()), getConfiguration().listLearnerNames());
+    cluster.findLeader().crash();
+    assertTrue(cluster.awaitCommits(30) < 1000);
+  }
+
+  @Test
   void spareReplacesDeadVoterSoThatAnotherMayFail() {
     startCluster(3);
     SimulatedReplica dead = cluster.listFollowers().getFirst();

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects the successor of a committed configuration that is not joint. The leader stays a voter.
  *
- * @param silentNames the replicas that have not answered for the demotion timeout
+ * @param silentNames the replicas that have not answered for the demotion timeout, or have been
+ *     stalled for as long while a spare is ready
  * @param connectedNames the replicas that answer
  * @param readyNames the replicas that have caught up and hold the whole history, as the leader may
  */

@@ -602,6 +602,7 @@ public final class Consensus implements Agent {
       }
       peer.report = report;
       peer.lastReportNs = clock.getNowNs();
+      peer.lastProgressNs = report.isStalled() ? peer.lastProgressNs : peer.lastReportNs;
       recovery.onReport(round, report);
     }
   }

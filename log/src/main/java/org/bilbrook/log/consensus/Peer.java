@@ -26,6 +26,9 @@ final class Peer {
 
   long lastReportNs;
 
+  /** The time of the last report that showed no stall. */
+  long lastProgressNs;
+
   /** How the peer's cluster differed in its last hello; empty if it did not. */
   String refusal = "";
 
@@ -36,6 +39,7 @@ final class Peer {
     this.member = member;
     name = member.name();
     lastReportNs = nowNs;
+    lastProgressNs = nowNs;
   }
 
   boolean isSpaceLow() {

@@ -219,10 +219,15 @@ final class Reconfigurer {
     if (context.state().isHistoryComplete()) {
       readyNames.add(context.getLocalName());
     }
+    // Without a spare, a stalled replica is more useful as a voter, because it may recover.
+    boolean hasSpare = current.listLearnerNames().stream().anyMatch(readyNames::contains);
     return new ChangePlanner(
         current,
         context.getLocalName(),
-        selectNames(it -> it.getPeer().lastReportNs <= silenceStartNs),
+        selectNames(
+            it ->
+                (hasSpare ? it.getPeer().lastProgressNs : it.getPeer().lastReportNs)
+                    <= silenceStartNs),
         selectNames(it -> it.getPeer().report != null),
         readyNames);
   }
