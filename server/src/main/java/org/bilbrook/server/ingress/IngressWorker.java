@@ -311,6 +311,7 @@ public final class IngressWorker implements Agent {
     outcomeQueries.retryQueries(nowNs);
     List<GatewaySession> openSessions = sessions.getSessions();
     catchUp.checkProgress(fragments.getBacklogAgeNs(nowNs), nowNs);
+    shedder.setSpaceExhausted(leader.isSpaceExhausted());
     shedder.startPeriod(openSessions, computeBaseDelayNs(nowNs), nowNs);
     updatePace(openSessions, nowNs);
     if (fragments.getBacklogAgeNs(nowNs) > MAX_CONFIRMATION_DELAY_NS) {

@@ -121,6 +121,7 @@ final class LeaderLink {
   private boolean isCutOff;
   private boolean isAccepted;
   private boolean mustEvacuate;
+  private boolean isSpaceExhausted;
   private boolean hasHadMarketTime;
   private long marketFrameIntervalNs;
   private long commitDelayNs;
@@ -185,6 +186,11 @@ final class LeaderLink {
   /** Returns whether the leader hands over the gateways that leave this worker. */
   boolean mustEvacuate() {
     return mustEvacuate && getConnection() != null;
+  }
+
+  /** Returns whether the last leader has halted trading for disk space. */
+  boolean isSpaceExhausted() {
+    return isSpaceExhausted;
   }
 
   /** Returns the market's frame interval, or this worker's own until a leader has set one. */
@@ -407,6 +413,9 @@ final class LeaderLink {
             .isClockDoubtful(hasHadMarketTime && marketClock.isDoubtful() ? Flag.YES : Flag.NO);
     Objects.requireNonNull(leader).link.send(scratch, 0, report.limit());
     mustEvacuate = status.mustEvacuate() == Flag.YES;
+    isSpaceExhausted =
+        headerDecoder.blockLength() > SourceStatusDecoder.isSpaceExhaustedEncodingOffset()
+            && status.isSpaceExhausted() == Flag.YES;
     progress.update(epoch, leaderTerm, status.positionNs(), mustEvacuate);
     marketFrameIntervalNs = status.frameIntervalNs();
     commitDelayNs = status.commitDelayNs();

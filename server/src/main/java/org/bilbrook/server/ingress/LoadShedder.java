@@ -40,6 +40,7 @@ final class LoadShedder {
   private double fairBytesPerNs = Double.POSITIVE_INFINITY;
   private double peakDemandBytesPerNs;
   private long periodStartNs;
+  private boolean isSpaceExhausted;
 
   LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long nowNs) {
     this.fragments = fragments;
@@ -53,9 +54,17 @@ final class LoadShedder {
     return fragments.getRetainedBytes() >= maxRetainedBytes;
   }
 
+  /**
+   * While {@code isExhausted} is true, results wait, since they would use up the disks' reserve.
+   */
+  void setSpaceExhausted(boolean isExhausted) {
+    isSpaceExhausted = isExhausted;
+  }
+
   boolean hasResultCapacity() {
-    return fragments.getUnresolvedResultLength()
-        < Math.min(MAX_RESULT_LENGTH, maxRetainedBytes / 8);
+    return !isSpaceExhausted
+        && fragments.getUnresolvedResultLength()
+            < Math.min(MAX_RESULT_LENGTH, maxRetainedBytes / 8);
   }
 
   boolean shouldPausePublisher(GatewaySession session) {

@@ -289,7 +289,7 @@ final class Leadership {
     if (nowNs - lastStatusNs >= SourceLink.STATUS_INTERVAL_NS) {
       lastStatusNs = nowNs;
       dispatcher.sendLimitedGateways();
-      updateCommitDelays();
+      updateSourceStatuses();
       counters.publishers = sessions.getPublishers().createStatuses();
       sources.sendStatuses(nowNs);
     }
@@ -348,10 +348,11 @@ final class Leadership {
     }
   }
 
-  private void updateCommitDelays() {
+  private void updateSourceStatuses() {
     long closedThroughNs = sources.getClosedThroughNs(services.marketClock().getTimeNs());
     for (Source source : sessions.getSources()) {
       if (source.link != null) {
+        source.link.setSpaceExhausted(halt.isSpaceExhausted());
         // A source that has not reported yet gives no time to compare with.
         long waitNs = closedThroughNs > 0 ? source.getCompleteThroughNs() - closedThroughNs : 0;
         source.link.setCommitDelayNs(

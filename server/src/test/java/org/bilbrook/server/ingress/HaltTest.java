@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Map;
 import java.util.Set;
+import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,25 @@ class HaltTest {
     fixture.runUntil(successor::isDrained);
     assertEquals(Map.of(1L, RefusalReason.HALTED), successor.refusals);
     assertEquals(Map.of(2L, 1L), successor.sequencesByGatewaySequence);
+  }
+
+  @Test
+  void resultsWaitDuringHaltForDiskSpace() {
+    SimulatedGateway publisher =
+        fixture.logOn(OrderEntryFixture.PUBLISHER_ID, GatewaySettings::asPublisher);
+    publisher.payloadLength = 1000;
+    fixture.leader.setSpaceExhausted(true);
+    fixture.runMilliseconds(200);
+
+    publisher.setOrderRate(1000);
+    fixture.runMilliseconds(8000);
+
+    int resultCount = fixture.leader.readFeed().size();
+    assertTrue(resultCount < 100, "resultCount " + resultCount);
+    fixture.leader.setSpaceExhausted(false);
+    fixture.drainAndVerify();
+    assertEquals(0, fixture.countRefusals());
+    assertTrue(fixture.leader.readFeed().size() >= 7900);
   }
 
   private void setHalted(boolean isHalted) {

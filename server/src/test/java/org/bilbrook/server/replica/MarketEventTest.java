@@ -69,8 +69,7 @@ class MarketEventTest {
     fixture.haltTrading();
     changeFirm(FIRM.withRevoked(true));
     changeFirm(FIRM);
-    fixture.sequencer.setHalted(false);
-    fixture.runMilliseconds(10);
+    resumeTrading();
     assertEquals(List.of(), listChanges());
     if (isLeaderReplaced) {
       fixture.replaceLeader(hasSnapshot);
@@ -94,7 +93,7 @@ class MarketEventTest {
     changeFirm(FIRM.withRevoked(true));
     fixture.haltTrading();
     changeFirm(FIRM);
-    fixture.sequencer.setHalted(false);
+    resumeTrading();
     fixture.runMilliseconds(100);
 
     assertEquals(List.of("REVOKE", "HALT", "REINSTATE", "RESUME"), listChanges());
@@ -103,6 +102,12 @@ class MarketEventTest {
   private void startTrading() {
     source.reportObservedCommit(1, 0);
     fixture.logOn(source, 0);
+  }
+
+  private void resumeTrading() {
+    var result = fixture.sequencer.setHalted(false);
+    fixture.runMilliseconds(10);
+    assertTrue(result.resultNow());
   }
 
   private void tradeForMs(int durationMs) {

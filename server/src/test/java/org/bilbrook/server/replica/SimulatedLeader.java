@@ -57,6 +57,10 @@ public final class SimulatedLeader {
     this.marketClock = marketClock;
   }
 
+  public void setSpaceExhausted(boolean isExhausted) {
+    log.isSpaceExhausted = isExhausted;
+  }
+
   /** Returns the traces of the batches since the previous call. */
   public List<BatchTrace> drainTraces() {
     return sequencer.getCounters().slowestBatches.drainTraces();

@@ -45,6 +45,7 @@ public final class SourceLink {
   private long commitIndex;
   private long horizonNs;
   private long commitDelayNs;
+  private boolean isSpaceExhausted;
   private boolean isReadEnabled = true;
   private boolean acceptsLogons = true;
   private boolean isDraining;
@@ -128,6 +129,7 @@ public final class SourceLink {
             .positionNs(positionNs)
             .frameIntervalNs(frameIntervalNs)
             .commitDelayNs(commitDelayNs)
+            .isSpaceExhausted(isSpaceExhausted ? Flag.YES : Flag.NO)
             .mustEvacuate(mustEvacuate ? Flag.YES : Flag.NO)
             .displacedGatewaysCount(displacedGatewayIds.size());
     for (int index = 0; index < displacedGatewayIds.size(); index++) {
@@ -140,6 +142,11 @@ public final class SourceLink {
   /** Sets the next status's time from a slot's closure to its commit, without a queue. */
   public void setCommitDelayNs(long delayNs) {
     commitDelayNs = delayNs;
+  }
+
+  /** Sets whether the next status stops the source's publishers. */
+  public void setSpaceExhausted(boolean isExhausted) {
+    isSpaceExhausted = isExhausted;
   }
 
   public void onReport(SourceReportDecoder report, long nowNs) {
