@@ -24,6 +24,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Market time](market-time.md)
 - [Following the offset between market time and the firms](market-offset.md)
 - [Keeping a gateway's sequence](handed-times.md)
+- [Bursts of a noisy clock](bursts.md)
 
 ## Order entry
 

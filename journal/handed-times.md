@@ -1,5 +1,7 @@
 # Keeping a gateway's sequence
 
+[The running maximum](bursts.md) has replaced the rule that this entry chose.
+
 ## Problem
 
 With jitter, a gateway's stamps are not in the sequence in which it submitted its orders, but the

@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
  *     at probabilities i/32; callers must not modify the array
  * @param offsetDeviationNs standard deviation of the correction's error
  * @param slewDeviationNs the part of that which is due to a movement of the clock
- * @param ordersPerSecond recent order rate
+ * @param ordersPerSecond recent order rate, without the bursts among which the gateway pauses
  * @param backdatingExcessNs how much earlier than its probes the gateway stamps orders; 0 unless
  *     {@code underlyingStatus} is {@link ClockStatus#BACKDATING}. The correction does not include
  *     it

@@ -63,6 +63,9 @@ final class ErrorFitter {
   /** A nearer group has fewer links of its own, so its odds are lower in proportion. */
   private static final double MAX_SKEW_ODDS_DISTANCE_NS = 250_000;
 
+  /** The deviation of a near group's shared error, in median distances from the group's mean. */
+  private static final double SHARED_ERROR_RATIO = 0.7;
+
   // For each class of hidden skew. A share of 0 would stay 0, and their sum must be below 1.
   private static final double INITIAL_HIDDEN_SKEW_SHARE = 0.2;
   private static final double MAX_HIDDEN_SKEW_SHARE = 0.45;
@@ -618,15 +621,20 @@ final class ErrorFitter {
 
   private void updateSkew(List<Gateway> group, Mean reference) {
     Mean own = computeDistanceFromCentres(group);
-    // The reference group's clocks have a mean error too, which the centres have absorbed.
-    Mean mean = new Mean(own.valueNs - reference.valueNs, own.variance + reference.variance);
     // A skew is at most about the difference from the reference group's half round trip.
     double skewVariance =
         Numbers.square(computeMean(group, Gateway::getDelayNs, 0).valueNs - referenceDelayNs);
+    double distanceShare = Math.min(1, Math.sqrt(skewVariance) / MAX_SKEW_ODDS_DISTANCE_NS);
+    // The reference group's clocks have a mean error too, which the centres have absorbed.
+    Mean mean =
+        new Mean(
+            own.valueNs - reference.valueNs,
+            own.variance
+                + reference.variance
+                + (1 - distanceShare) * computeSharedErrorVariance(group, own.valueNs));
     double gain = skewVariance / (skewVariance + mean.variance);
     double squaredScore = Numbers.square(mean.valueNs) / mean.variance;
-    double priorOdds =
-        MAX_SKEW_ODDS * Math.min(1, Math.sqrt(skewVariance) / MAX_SKEW_ODDS_DISTANCE_NS);
+    double priorOdds = MAX_SKEW_ODDS * distanceShare;
     double evidenceAgainst =
         Math.exp(-gain * squaredScore / 2) * Math.sqrt(1 + skewVariance / mean.variance);
     double probability = priorOdds / (priorOdds + evidenceAgainst);
@@ -636,6 +644,21 @@ final class ErrorFitter {
             probability * skewNs,
             probability * (gain * mean.variance + (1 - probability) * skewNs * skewNs));
     group.forEach(each -> each.skew = skew);
+  }
+
+  /**
+   * Returns the variance of an error that a group's clocks share, however many they are. Clocks
+   * that agree closely have a good time source, so it grows with their scatter beyond that of their
+   * paths.
+   */
+  private static double computeSharedErrorVariance(List<Gateway> group, double meanNs) {
+    double scatterNs =
+        findMedian(group, each -> Math.abs(each.getBaselineNs() - each.centre.valueNs - meanNs))
+            .valueNs;
+    double pathVariance = findMedian(group, each -> each.pathVariance).valueNs;
+    // Synchronized clocks do not scatter much further, so that is the scatter of uneven paths.
+    return Numbers.computeInlierWeight(scatterNs, 1.5 * ErrorModel.TYPICAL_ERROR_NS)
+        * Math.max(0, Numbers.square(SHARED_ERROR_RATIO * scatterNs) - pathVariance);
   }
 
   private Mean computeMean(

@@ -43,6 +43,7 @@ public final class GatewayClockEstimator {
   private final ClockSettings settings;
   private final DegradationDetector degradation;
   private final BackdatingDetector backdating;
+  private final OrderGaps orderGaps = new OrderGaps();
 
   private ClockStatus status = ClockStatus.COLD;
   private boolean hasProbe;
@@ -243,6 +244,11 @@ public final class GatewayClockEstimator {
     return estimator.getProbeCount() == 0 ? 0 : Math.min(delayNs, previousDelayNs) - excessDelayNs;
   }
 
+  /** Returns what must be given the time of each accepted order. */
+  public OrderGaps getOrderGaps() {
+    return orderGaps;
+  }
+
   public BackdatingDetector getBackdatingDetector() {
     return backdating;
   }
@@ -263,25 +269,36 @@ public final class GatewayClockEstimator {
                 marketOffsetNs / 1000);
   }
 
-  /** Creates a summary. Allocates and takes a microsecond, so call it a few times a second. */
+  /** Creates a summary. Allocates and takes microseconds, so call it a few times a second. */
   public ClockSummary createSummary() {
     double deviationNs =
         estimator.getProbeCount() == 0
             ? settings.maxClockDeviationNs() / 4.0
             : estimator.getDeviationNs();
     ClockStatus underlyingStatus = status.isBeyondWindow() ? classifyDegradation() : status;
+    int[] knotsNs = createKnots();
     return new ClockSummary(
         gatewayId,
         status,
         underlyingStatus,
-        createKnots(),
+        knotsNs,
         (int) Math.min(deviationNs, (double) settings.maxWindowNs()),
         (int) Math.min(estimator.getFaultDeviationNs(), (double) settings.maxWindowNs()),
-        decayedOrderCount * 1e9 / ORDER_RATE_TIME_CONSTANT_NS,
+        estimateSteadyRate(knotsNs),
         underlyingStatus == ClockStatus.BACKDATING ? (int) backdating.getExcessNs() : 0,
         isPenaltyWaived(),
         estimator.createEvidence(firmId),
         createHistory());
+  }
+
+  /**
+   * The leader compensates a busy gateway with a shape offset, which strict mode must not allow.
+   */
+  private double estimateSteadyRate(int[] knotsNs) {
+    double ordersPerSecond = decayedOrderCount * 1e9 / ORDER_RATE_TIME_CONSTANT_NS;
+    return settings.strictReportedBounds()
+        ? 0
+        : orderGaps.estimateSteadyRate(ordersPerSecond, knotsNs);
   }
 
   /** A penalty moves a time beyond its report, which strict mode allows only for a false one. */
@@ -336,6 +353,7 @@ public final class GatewayClockEstimator {
   private void advanceTime(long receiveTimeNs) {
     if (hasProbe) {
       decayedOrderCount /= 1 + Math.max(0, receiveTimeNs - nowNs) / ORDER_RATE_TIME_CONSTANT_NS;
+      orderGaps.decayGaps(Math.max(0, receiveTimeNs - nowNs));
     }
     hasProbe = true;
     nowNs = receiveTimeNs;

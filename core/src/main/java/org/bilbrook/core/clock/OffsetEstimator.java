@@ -16,6 +16,11 @@ final class OffsetEstimator {
   /** A gateway has a baseline, and a vote, after this many blocks. */
   private static final int SETTLING_BLOCK_COUNT = 16;
 
+  /**
+   * A step that is signalled sooner after another must show in the readings, or it hides jitter.
+   */
+  private static final int MIN_STEP_INTERVAL_PROBE_COUNT = 64;
+
   /** The deviation of a synchronized clock's rate from that of market time. */
   private static final double RATE_DEVIATION = 3e-6;
 
@@ -53,6 +58,7 @@ final class OffsetEstimator {
   private boolean hasBlockJumped;
   private boolean hasNewBlock;
   private int stepCount;
+  private long nextStepProbeCount;
   private long echoNs;
   private long previousBaseNs;
   private long previousReadingNs;
@@ -77,6 +83,10 @@ final class OffsetEstimator {
   private double readingJitterNs;
   private double boundNs = Double.POSITIVE_INFINITY;
   private double baselineBoundNs = Double.POSITIVE_INFINITY;
+
+  /** The jitter's lowest deviation since the baseline settled. */
+  private double baselineJitterNs;
+
   private double marketBoundNs;
   private KnownError inherited = KnownError.NONE;
   private double inheritedShiftNs;
@@ -152,6 +162,8 @@ final class OffsetEstimator {
     double shiftNs = getShiftNs();
     baselineBoundNs =
         isSettled() ? Math.min(baselineBoundNs, boundNs + Math.abs(shiftNs)) : boundNs;
+    baselineJitterNs =
+        isSettled() ? Math.min(baselineJitterNs, jitter.getDeviationNs()) : jitter.getDeviationNs();
     repairLimit.addReport(boundNs, shiftNs, timeNs);
     if (repairLimit.getLimitNs() > 2 * boundNs && isRepaired()) {
       restartAtRepair();
@@ -355,11 +367,18 @@ final class OffsetEstimator {
         baseline.getOffsetNs() - getBaselineShiftNs(),
         baseline.getNoiseNs(),
         baseline.getDelayNs(),
-        Math.max(baselineBoundNs / 4, baselineBoundNs - CERTAIN_EXTENT * jitter.getDeviationNs()),
+        computeErrorLimitNs(),
         worker.getCommonOffsetNs(),
         marketBoundNs,
         getShiftNs(),
         getErrorNs());
+  }
+
+  /** Returns the largest error at the baseline that the report allows beside the jitter. */
+  private double computeErrorLimitNs() {
+    double limitNs = baselineBoundNs - CERTAIN_EXTENT * baselineJitterNs;
+    // A report that does not even cover the jitter must not pass for that of an accurate clock.
+    return limitNs < 0 ? baselineBoundNs : Math.max(baselineBoundNs / 4, limitNs);
   }
 
   private boolean isSettled() {
@@ -536,8 +555,11 @@ final class OffsetEstimator {
 
   private void addReading(Probe probe, long baseNs, double elapsedNs) {
     if (probe.getStepCount() != stepCount) {
+      if (probeCount >= nextStepProbeCount) {
+        readings.reset();
+      }
       stepCount = probe.getStepCount();
-      readings.reset();
+      nextStepProbeCount = probeCount + MIN_STEP_INTERVAL_PROBE_COUNT;
     }
     long differenceNs = probe.getReadingNs() - probe.getMonotonicNs() - firstDifferenceNs;
     readings.addReading(timeNs, (double) differenceNs);

@@ -9,7 +9,8 @@ import org.bilbrook.protocol.Limits;
  * horizon. A pending time is at most {@link #MAX_LATENESS_NS} below the horizon: either it was
  * admitted so, or a batch passed it over, and then it is below the new horizon by at most a penalty
  * and a shape offset. A key is at most a shape offset below its time. The sum is therefore at most
- * 1,000 + 100 + 100 + (840 + 100) = 2,140 ms. See journal/declared-bounds.md.
+ * 1,000 + 100 + 100 + (840 + 100) = 2,140 ms, and a pause penalty adds 5 ms. See
+ * journal/declared-bounds.md.
  */
 public final class BoundLimits {
   /** An order with a larger bound before the leader's additions is refused. */
@@ -22,6 +23,9 @@ public final class BoundLimits {
   public static final int MAX_LATENESS_NS = 840_000_000;
 
   public static final int MAX_PENALTY_NS = 100_000_000;
+
+  /** Limits {@link SequenceRule#pausePenaltyNs()}. */
+  public static final int MAX_PAUSE_PENALTY_NS = 5_000_000;
 
   /** Limits the magnitude of a shape offset plus the neighbour pass's movement bound. */
   public static final int MAX_SHAPE_MOVEMENT_NS = 100_000_000;

@@ -84,7 +84,7 @@ public final class ModelBuilder {
     if (departedIds.isEmpty()
         && !hasNewGatewayOrFlag(residuals.values(), model)
         && !hasMaterialDistance(distances, weights)
-        && !hasMaterialPenaltyChange(residuals.values(), model)) {
+        && !hasMaterialPenaltyChange(residuals.values(), current)) {
       return Optional.empty();
     }
 
@@ -112,7 +112,7 @@ public final class ModelBuilder {
     Model model = current.getModel();
     List<Residual> residuals =
         summaries.stream().map(summary -> Residual.deriveFrom(summary, model)).toList();
-    if (!hasNewGatewayOrFlag(residuals, model) && !hasMaterialPenaltyChange(residuals, model)) {
+    if (!hasNewGatewayOrFlag(residuals, model) && !hasMaterialPenaltyChange(residuals, current)) {
       return current;
     }
     Map<Integer, GatewayModel> entries = new HashMap<>(model.getEntries());
@@ -123,9 +123,10 @@ public final class ModelBuilder {
           gatewayId,
           new GatewayModel(residual.getFlags(), entry.getShapeOffsetNs(), 0, entry.copyKnotsNs()));
     }
-    applyPenalties(entries, model.getDefaultEntry(), residuals);
+    Map<Integer, SequenceRule> rules = new HashMap<>(current.getSequenceRules());
+    applyPenalties(entries, rules, model.getDefaultEntry(), residuals);
     return new PreparedModel(
-        current, new Model(model.getThresholdPpm(), model.getDefaultEntry(), entries));
+        current, new Model(model.getThresholdPpm(), model.getDefaultEntry(), entries), rules);
   }
 
   /**
@@ -218,27 +219,32 @@ public final class ModelBuilder {
               quantilesByIndex.get(i),
               solution.locationsNs()[i]));
     }
-    applyPenalties(entries, defaultEntry, residuals.values());
+    Map<Integer, SequenceRule> rules = new HashMap<>(current.getSequenceRules());
+    rules.keySet().retainAll(entries.keySet());
+    applyPenalties(entries, rules, defaultEntry, residuals.values());
     int thresholdPpm = (int) Math.ceil(solution.threshold() * 1e6) + THRESHOLD_MARGIN_PPM;
-    var prepared = new PreparedModel(new Model(thresholdPpm, defaultEntry, entries), table);
+    var prepared = new PreparedModel(new Model(thresholdPpm, defaultEntry, entries), table, rules);
     BoundLimits.checkShapeMovements(prepared);
     return prepared;
   }
 
   private static void applyPenalties(
-      Map<Integer, GatewayModel> entries, GatewayModel defaultEntry, Collection<Residual> all) {
+      Map<Integer, GatewayModel> entries,
+      Map<Integer, SequenceRule> rules,
+      GatewayModel defaultEntry,
+      Collection<Residual> all) {
     var racePenalty = new RacePenalty(entries.values(), defaultEntry);
     for (Residual residual : all) {
-      entries.computeIfPresent(
-          residual.summary().gatewayId(),
-          (gatewayId, entry) ->
-              new GatewayModel(
-                  entry.getFlags(),
-                  entry.getShapeOffsetNs(),
-                  limitEarlyShift(
-                      entry.getShapeOffsetNs(),
-                      racePenalty.computePenaltyNs(residual, entry.getShapeOffsetNs())),
-                  entry.copyKnotsNs()));
+      int gatewayId = residual.summary().gatewayId();
+      GatewayModel entry = entries.get(gatewayId);
+      if (entry != null) {
+        int offsetNs = entry.getShapeOffsetNs();
+        int penaltyNs = limitEarlyShift(offsetNs, racePenalty.computePenaltyNs(residual, offsetNs));
+        entries.put(
+            gatewayId,
+            new GatewayModel(entry.getFlags(), offsetNs, penaltyNs, entry.copyKnotsNs()));
+        rules.put(gatewayId, racePenalty.createSequenceRule(residual, offsetNs));
+      }
     }
   }
 
@@ -313,7 +319,9 @@ public final class ModelBuilder {
     return meanDistance > MAX_MEAN_DISTANCE;
   }
 
-  private static boolean hasMaterialPenaltyChange(Collection<Residual> residuals, Model model) {
+  private static boolean hasMaterialPenaltyChange(
+      Collection<Residual> residuals, PreparedModel current) {
+    Model model = current.getModel();
     var racePenalty = new RacePenalty(model.getEntries().values(), model.getDefaultEntry());
     for (Residual residual : residuals) {
       GatewayModel entry = model.getEntry(residual.summary().gatewayId());
@@ -323,7 +331,12 @@ public final class ModelBuilder {
                   racePenalty.computePenaltyNs(residual, entry.getShapeOffsetNs()))
               - entry.getPenaltyNs();
       double maxErrorNs = MAX_PENALTY_ERROR_RATIO * residual.shape().getDeviationNs();
-      if (Math.abs(errorNs) > Math.max(MIN_PENALTY_ERROR_NS, maxErrorNs)) {
+      // A new leader has the compensations of the logged model, but not its sequence rules.
+      boolean isRuleMissing =
+          !current.getSequenceRules().containsKey(residual.summary().gatewayId())
+              && racePenalty.createSequenceRule(residual, entry.getShapeOffsetNs()).pausePenaltyNs()
+                  > 0;
+      if (isRuleMissing || Math.abs(errorNs) > Math.max(MIN_PENALTY_ERROR_NS, maxErrorNs)) {
         return true;
       }
     }

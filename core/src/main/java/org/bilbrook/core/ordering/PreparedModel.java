@@ -9,8 +9,8 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.Model;
 
 /**
- * A {@link Model} with the tables that ordering needs. It is a deterministic function of the model,
- * so any participant can recompute it. Immutable and thread-safe.
+ * A {@link Model} with the tables that ordering needs. They are a deterministic function of the
+ * model, so any participant can recompute them. Immutable and thread-safe.
  *
  * <p>Preparation is quadratic in the gateway count: keep it off the hot path, and use {@link
  * #prepareNext} where a previous model is at hand.
@@ -47,8 +47,11 @@ public final class PreparedModel {
 
   private final int maxEarlyShiftNs;
 
+  private final Map<Integer, SequenceRule> sequenceRules;
+
   /** {@code previousTable} only saves time: the result does not depend on it. */
-  PreparedModel(Model model, MedianTable previousTable) {
+  PreparedModel(Model model, MedianTable previousTable, Map<Integer, SequenceRule> sequenceRules) {
+    this.sequenceRules = sequenceRules;
     this.model = model;
     indexByGateway = new short[Limits.MAX_GATEWAY_COUNT];
     movementBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
@@ -74,7 +77,8 @@ public final class PreparedModel {
   }
 
   /** Shares the tables of {@code source}, so every gateway must have the same knots in both. */
-  PreparedModel(PreparedModel source, Model model) {
+  PreparedModel(PreparedModel source, Model model, Map<Integer, SequenceRule> sequenceRules) {
+    this.sequenceRules = sequenceRules;
     this.model = model;
     medianTable = source.medianTable;
     entryCount = source.entryCount;
@@ -94,14 +98,14 @@ public final class PreparedModel {
 
   /** Prepares {@code model} from nothing. */
   public static PreparedModel prepareModel(Model model) {
-    return new PreparedModel(model, MedianTable.EMPTY);
+    return new PreparedModel(model, MedianTable.EMPTY, Map.of());
   }
 
   /**
    * Returns the same as {@link #prepareModel}, but reuses the work for shapes that are unchanged.
    */
   public PreparedModel prepareNext(Model nextModel) {
-    return new PreparedModel(nextModel, medianTable);
+    return new PreparedModel(nextModel, medianTable, Map.of());
   }
 
   public Model getModel() {
@@ -114,6 +118,18 @@ public final class PreparedModel {
 
   public int getPenaltyNs(int gatewayId) {
     return penaltiesNs[gatewayId];
+  }
+
+  /**
+   * Returns the gateway's rule. It applies before times are published, so it is no part of the
+   * {@link Model}, and only the result of a {@link ModelBuilder} has any.
+   */
+  public SequenceRule getSequenceRule(int gatewayId) {
+    return sequenceRules.getOrDefault(gatewayId, SequenceRule.NONE);
+  }
+
+  Map<Integer, SequenceRule> getSequenceRules() {
+    return sequenceRules;
   }
 
   /**

@@ -25,14 +25,21 @@ final class RacePenalty {
 
   private static final double MAX_JITTER_SHARE = 0.3;
 
-  /** The rule for narrow jitter changes gradually into that for a clock of this deviation. */
-  private static final double WIDE_DEVIATION_NS = 70_000;
+  /**
+   * The rule for narrow jitter changes gradually into that for a clock of this deviation, which
+   * leaves a margin for the error of a wide clock's estimate.
+   */
+  private static final double WIDE_DEVIATION_NS = 60_000;
 
   /** Spares ordinary clocks, whose jitter is small beside the gaps in a real race. */
   private static final int WAIVED_JITTER_PENALTY_NS = 1_500;
 
   /** Where a slew is followed precisely, two deviations would lose nearly every close race. */
   private static final int WAIVED_SLEW_PENALTY_NS = 14_000;
+
+  // A pause is a gap of this many deviations of the jitter, plus this many mean order intervals.
+  private static final double PAUSE_DEVIATION_COUNT = 1.5;
+  private static final double PAUSE_INTERVAL_COUNT = 1;
 
   /** The earliest of the other gateways' residuals in a race. */
   private record Competitor(Shape shape, int medianNs) {
@@ -73,22 +80,42 @@ final class RacePenalty {
       return 0;
     }
     double penaltyNs =
-        computeJitterPenaltyNs(residual, shapeOffsetNs)
+        computeJitterPenaltyNs(residual, residual.jitterNs(), shapeOffsetNs)
             + Math.max(0, 2.0 * summary.slewDeviationNs() - WAIVED_SLEW_PENALTY_NS)
             + Math.max(0, summary.backdatingExcessNs());
     return (int) Math.min(BoundLimits.MAX_PENALTY_NS, Math.round(penaltyNs));
   }
 
-  private double computeJitterPenaltyNs(Residual residual, int shapeOffsetNs) {
-    var jitter = new Shape(residual.jitterNs());
-    int medianNs = residual.jitterNs()[Shape.MEDIAN_INDEX] - shapeOffsetNs;
+  /** Returns the rule that places an order after a pause as an idle gateway's would be placed. */
+  SequenceRule createSequenceRule(Residual residual, int shapeOffsetNs) {
+    int[] isolatedNs = residual.isolatedJitterNs();
+    if (Arrays.equals(isolatedNs, residual.jitterNs())) {
+      return SequenceRule.NONE;
+    }
+    double compensationNs =
+        Math.max(
+            residual.jitterNs()[Shape.MEDIAN_INDEX] - isolatedNs[Shape.MEDIAN_INDEX],
+            computeJitterPenaltyNs(residual, isolatedNs, shapeOffsetNs)
+                - computeJitterPenaltyNs(residual, residual.jitterNs(), shapeOffsetNs));
+    double minPauseNs =
+        PAUSE_DEVIATION_COUNT * new Shape(isolatedNs).getDeviationNs()
+            + PAUSE_INTERVAL_COUNT * 1e9 / residual.getRate();
+    return compensationNs < WAIVED_JITTER_PENALTY_NS
+        ? SequenceRule.NONE
+        : new SequenceRule(
+            (int) minPauseNs, (int) Math.min(compensationNs, BoundLimits.MAX_PAUSE_PENALTY_NS));
+  }
+
+  private double computeJitterPenaltyNs(Residual residual, int[] jitterNs, int shapeOffsetNs) {
+    var jitter = new Shape(jitterNs);
+    int medianNs = jitterNs[Shape.MEDIAN_INDEX] - shapeOffsetNs;
     double narrowNs =
         jitterCompetitor.computePenaltyNs(jitter, medianNs, MAX_JITTER_SHARE)
             - WAIVED_JITTER_PENALTY_NS;
     double wideNs = competitor.computePenaltyNs(jitter, medianNs, 1.0 / RACE_SIZE);
     int[] knotsNs = residual.summary().jitterKnotsNs();
     double deviationNs = estimateDeviationNs(knotsNs[1], knotsNs[Shape.BIN_COUNT - 1]);
-    double weight = Math.min(1, Math.pow(deviationNs / WIDE_DEVIATION_NS, 6));
+    double weight = Math.min(1, Math.pow(deviationNs / WIDE_DEVIATION_NS, 2));
     return Math.max(0, narrowNs + weight * (wideNs - narrowNs));
   }
 

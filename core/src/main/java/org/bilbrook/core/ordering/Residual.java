@@ -6,21 +6,33 @@ import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.GatewayModel;
 import org.bilbrook.protocol.Model;
 
-/** The distribution of a gateway's reassigned time minus true time, before any shape offset. */
+/**
+ * The distribution of a gateway's reassigned time minus true time, before any shape offset.
+ *
+ * @param jitterNs the quantiles without the error of the correction
+ * @param isolatedJitterNs the same for an order that no other closely precedes
+ */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-record Residual(ClockSummary summary, int[] quantilesNs, Shape shape, int[] jitterNs) {
+record Residual(
+    ClockSummary summary, int[] quantilesNs, Shape shape, int[] jitterNs, int[] isolatedJitterNs) {
   static Residual deriveFrom(ClockSummary summary, Model model) {
     // A gateway beyond the window has no accepted orders, and its shape must not affect the solve.
     // A degraded one keeps its shape and penalty, because its next frame can be in range.
     if (summary.status().isBeyondWindow() && !summary.underlyingStatus().isDegraded()) {
       int[] defaultNs = getQuantiles(model.getDefaultEntry());
-      return new Residual(
-          summary, defaultNs, new Shape(defaultNs), ResidualQuantiles.roundKnots(i -> 0));
+      int[] noJitterNs = ResidualQuantiles.roundKnots(i -> 0);
+      return new Residual(summary, defaultNs, new Shape(defaultNs), noJitterNs, noJitterNs);
     }
-    int[] jitterNs =
-        ResidualQuantiles.reassignJitter(summary.jitterKnotsNs(), summary.ordersPerSecond());
+    // A compensation moves times beyond their reports, as a penalty does.
+    double ordersPerSecond = summary.isPenaltyWaived() ? 0 : summary.ordersPerSecond();
+    int[] jitterNs = ResidualQuantiles.reassignJitter(summary.jitterKnotsNs(), ordersPerSecond);
     int[] quantilesNs = ResidualQuantiles.addOffsetError(jitterNs, summary.offsetDeviationNs());
-    return new Residual(summary, quantilesNs, new Shape(quantilesNs), jitterNs);
+    return new Residual(
+        summary,
+        quantilesNs,
+        new Shape(quantilesNs),
+        jitterNs,
+        ResidualQuantiles.reassignJitter(summary.jitterKnotsNs(), 0));
   }
 
   /** Returns the quantiles of an entry's residual before its shape offset is subtracted. */

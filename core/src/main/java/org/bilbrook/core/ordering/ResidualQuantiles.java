@@ -9,12 +9,10 @@ import org.apache.commons.math3.distribution.NormalDistribution;
 /**
  * Derives the distribution of a gateway's published time minus true time.
  *
- * <p>The service hands a gateway's sorted times to its orders in sequence, which narrows the jitter
- * of a busy gateway. An order's reassigned time is at most {@code r} after its true time when at
- * least as many stamps as its own rank are that early. For Poisson arrivals, the number of later
- * orders stamped before that instant and the number of earlier orders stamped after it are
- * independent Poisson variables, so the distribution has a closed form. See
- * journal/handed-times.md.
+ * <p>The {@link SequenceRule} raises a time to that of the gateway's previous order. An order's
+ * time is therefore at most {@code r} after its true time when its own stamp and every earlier
+ * order's are. For Poisson arrivals, the number of earlier orders stamped after that instant is a
+ * Poisson variable, so the distribution has a closed form. See journal/bursts.md.
  */
 final class ResidualQuantiles {
   /** Outer knots at this tail probability give a normal distribution's outer bins their mean. */
@@ -28,10 +26,9 @@ final class ResidualQuantiles {
 
   private static final int MAX_OFFSET_DEVIATION_NS = 1_000_000;
 
-  /** Below this many arrivals per jitter deviation, stamps are almost never exchanged. */
+  /** Below this many arrivals per jitter deviation, times are almost never raised. */
   private static final double MIN_ARRIVAL_DENSITY = 0.02;
 
-  private static final double MAX_EXACT_POISSON_MEAN = 60;
   private static final int GRID_SIZE = 96;
   private static final int BISECTION_COUNT = 12;
   private static final NormalDistribution NORMAL = new NormalDistribution(null, 0, 1);
@@ -62,8 +59,7 @@ final class ResidualQuantiles {
   static int[] reassignJitter(int[] jitterKnotsNs, double arrivalsPerSecond) {
     int[] jitterNs =
         roundKnots(i -> Math.max(-MAX_JITTER_NS, Math.min(MAX_JITTER_NS, jitterKnotsNs[i])));
-    int[] reassignedNs = computeReassignedQuantiles(jitterNs, arrivalsPerSecond / 1e9);
-    return preserveSymmetry(jitterNs, reassignedNs);
+    return computeReassignedQuantiles(jitterNs, arrivalsPerSecond / 1e9);
   }
 
   /** Returns the knots of the reassigned jitter plus a normal error of the learned offset. */
@@ -148,31 +144,11 @@ final class ResidualQuantiles {
     return probabilities.length - 1;
   }
 
-  /**
-   * Returns {@code P(A - B >= 1) + F(r) P(A = B)}, where A counts the later orders stamped before
-   * {@code r}, B the earlier orders stamped after it, and F is the jitter's distribution function.
-   */
+  /** Returns {@code P(J <= r) exp(-rate * E[max(J - r, 0)])} for the jitter J. */
   private static double computeReassignedProbability(
       Shape jitter, double arrivalsPerNs, double residualNs) {
-    double shortfallNs = jitter.getExpectedShortfallNs(residualNs);
-    double meanA = arrivalsPerNs * shortfallNs;
-    double meanB = arrivalsPerNs * Math.max(0, shortfallNs - residualNs + jitter.getMeanNs());
-    double ownProbability = jitter.getProbabilityBelow(residualNs);
-    if (meanA + meanB > MAX_EXACT_POISSON_MEAN) {
-      return NORMAL.cumulativeProbability(
-          (meanA - meanB + ownProbability - 0.5) / Math.sqrt(meanA + meanB));
-    }
-    double massA = Math.exp(-meanA);
-    double massB = Math.exp(-meanB);
-    double probabilityBBelow = 0;
-    double probability = 0;
-    int termCount = (int) (meanA + 6 * Math.sqrt(meanA)) + 6;
-    for (int count = 1; count <= termCount; count++) {
-      probability += massA * (probabilityBBelow + ownProbability * massB);
-      probabilityBBelow += massB;
-      massA *= meanA / count;
-      massB *= meanB / count;
-    }
-    return probability;
+    double excessNs = jitter.getExpectedShortfallNs(residualNs) - residualNs + jitter.getMeanNs();
+    return jitter.getProbabilityBelow(residualNs)
+        * Math.exp(-arrivalsPerNs * Math.max(0, excessNs));
   }
 }

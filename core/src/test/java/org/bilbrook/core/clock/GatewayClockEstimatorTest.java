@@ -234,6 +234,18 @@ class GatewayClockEstimatorTest {
   }
 
   @Test
+  void signallingStepsInEveryProbeHidesNoJitter() {
+    SimulatedGateway gateway = createGateway(8);
+    gateway.isStepAlwaysSignalled = true;
+    gateway.jitterUs = timeS -> 200;
+    gateway.reportedBoundUs = timeS -> -1;
+    gateway.runUntil(4);
+
+    assertEquals(ClockStatus.HIGH_DEVIATION, gateway.estimator.getStatus());
+    assertEquals(-373_000, gateway.estimator.createSummary().jitterKnotsNs()[1], 60_000);
+  }
+
+  @Test
   void jumpOfMonotonicClockDoesNotMoveCorrection() {
     SimulatedGateway gateway = createGateway(8);
     runWarmUp(gateway);

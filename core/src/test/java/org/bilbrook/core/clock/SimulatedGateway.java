@@ -61,6 +61,7 @@ final class SimulatedGateway {
   boolean isMonotonicDisciplined;
 
   int stepCount;
+  boolean isStepAlwaysSignalled;
 
   /** The ingress's market time error, and its bound. */
   long nodeErrorNs;
@@ -257,7 +258,7 @@ final class SimulatedGateway {
             ? readRawNs(timeS) - readRawNs(echoArrivalS)
             : monotonicNs - readMonotonicNs(echoArrivalS),
         boundUs < 0 ? Probe.NO_BOUND : Math.round(boundUs * 1e3),
-        stepCount);
+        isStepAlwaysSignalled ? ++stepCount : stepCount);
     probe.setRawMonotonicNs(hasRawTime ? readRawNs(timeS) : Probe.NO_RAW_TIME);
     arrivalS = Math.max(arrivalS, timeS + drawDelayS(uplinkUs, uplinkQueueingUs));
     previousProbeRadiusNs = probeRadiusNs;

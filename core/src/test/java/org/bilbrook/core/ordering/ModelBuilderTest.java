@@ -233,7 +233,17 @@ class ModelBuilderTest {
           knotsNs, i -> (s.jitterKnotsNs()[i] - s.jitterKnotsNs()[Shape.BIN_COUNT - i]) / 2);
       symmetric.add(
           new ClockSummary(
-              s.gatewayId(), s.status(), knotsNs, 900, s.ordersPerSecond(), 0, s.path()));
+              s.gatewayId(),
+              s.status(),
+              s.status(),
+              knotsNs,
+              900,
+              0,
+              s.ordersPerSecond(),
+              0,
+              true,
+              s.path(),
+              s.history()));
     }
 
     PreparedModel model = TestClocks.buildModel(symmetric);

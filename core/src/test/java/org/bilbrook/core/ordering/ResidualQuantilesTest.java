@@ -20,9 +20,10 @@ class ResidualQuantilesTest {
     double[] residualsNs = new double[ORDER_COUNT];
     for (int i = 1; i < ORDER_COUNT; i++) {
       trueTimesNs[i] = trueTimesNs[i - 1] + random.nextExponential() * 1e9 / ordersPerSecond;
-      residualsNs[i] = trueTimesNs[i] + TestClocks.drawValueNs(random, jitterKnotsNs);
+      residualsNs[i] =
+          Math.max(
+              residualsNs[i - 1], trueTimesNs[i] + TestClocks.drawValueNs(random, jitterKnotsNs));
     }
-    Arrays.sort(residualsNs);
     for (int i = 0; i < ORDER_COUNT; i++) {
       residualsNs[i] += random.nextGaussian() * offsetDeviationNs - trueTimesNs[i];
     }

@@ -193,7 +193,8 @@ final class FrameProcessor {
       session.rangeCheck.recordProbe(isOutOfRange, isDueToReadDelay, marketTimeNs, marketClock);
     }
     if (frame.orderCount > 0) {
-      admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs);
+      admission.admitOrders(
+          session, frame, receiveTimeNs, marketTimeNs, receiveTimeNs - drainTimeNs);
       session.pace.stampPosition.recordFrame(session.estimator.getStampPosition());
       pacer.recordStamps(session.pace, session.estimator.getBackdatingDetector(), receiveTimeNs);
     }

@@ -93,6 +93,11 @@ final class GatewayWindow {
     isMissingReplies = unechoedStatusNs != 0 && unechoedStatusNs < deadlineNs;
   }
 
+  /** Returns how long a slot waits for this gateway before it counts as late. */
+  long getUsualWaitNs() {
+    return allowanceNs > 0 ? allowanceNs : dueNs - watermarkNs;
+  }
+
   /** Makes the allowance of a gateway on demand at least {@code minAllowanceNs}. */
   void extendAllowance(long minAllowanceNs) {
     if (allowanceNs > 0) {

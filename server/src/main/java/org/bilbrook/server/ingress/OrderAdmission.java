@@ -30,6 +30,10 @@ final class OrderAdmission {
   private long baseTimeNs;
   private long earliestTimeNs;
   private long latestTimeNs;
+
+  /** An earlier order is in time only because its slot has waited longer than usual. */
+  private long punctualTimeNs;
+
   private long backlogStartNs;
   private long handoverBoundNs;
   private long frameFloorNs;
@@ -63,8 +67,17 @@ final class OrderAdmission {
     session.resultBytesSincePause += length;
   }
 
-  /** Decides the orders of {@code frame}, whose probe the session's estimator already has. */
-  void admitOrders(GatewaySession session, Frame frame, long receiveTimeNs, long marketTimeNs) {
+  /**
+   * Decides the orders of {@code frame}, whose probe the session's estimator already has.
+   *
+   * @param readDelayNs how long the frame can have waited for this worker
+   */
+  void admitOrders(
+      GatewaySession session,
+      Frame frame,
+      long receiveTimeNs,
+      long marketTimeNs,
+      long readDelayNs) {
     nowNs = receiveTimeNs;
     // Each run costs the leader work and memory, so consecutive refusals for overload share one.
     if (shedder.isFull()
@@ -116,6 +129,8 @@ final class OrderAdmission {
           Math.max(earliestTimeNs, Math.min(promisedNs, session.window.watermarkNs) - maxRaiseNs);
     }
     latestTimeNs = marketTimeNs + maxWindowNs;
+    punctualTimeNs =
+        marketTimeNs - readDelayNs - Math.max(maxWindowNs, session.window.getUsualWaitNs());
     backlogStartNs = Math.min(session.backlogStartNs, session.window.workerStallStartNs);
     long tokenCount = session.limits.getOrderTokenCount(nowNs);
     if (tokenCount >= frame.orderCount
@@ -331,7 +346,10 @@ final class OrderAdmission {
               : RefusalReason.CLOCK_OUT_OF_RANGE);
       return;
     }
+    session.estimator.getOrderGaps().addRecords(frame.buffer, offset, length, baseTimeNs);
     long minTimeNs = baseTimeNs + (isRaised ? Math.max(minOffsetNs, baseOffsetNs) : minOffsetNs);
+    // Such an order can have been created during that wait, and backdated.
+    boundNs = Math.clamp(punctualTimeNs - minTimeNs, boundNs, BoundLimits.MAX_INGRESS_BOUND_NS);
     long maxLatenessNs =
         session.handover.isResending()
             ? Math.max(0, session.closedThroughNs - minTimeNs)

@@ -263,6 +263,28 @@ class WindowTest {
   }
 
   @Test
+  void declaredBoundShowsHowLongSlotWaitedForFirmsThatWithholdFrames() {
+    fixture.startTrading(6, 2000);
+    List<SimulatedGateway> colluders = fixture.gateways.subList(0, 4);
+    colluders.forEach(gateway -> gateway.setOrderRate(0));
+    fixture.runMilliseconds(5);
+    colluders.forEach(gateway -> gateway.network.setPaused(true));
+    fixture.runMilliseconds(40);
+
+    long trueTimeNs = fixture.marketClock.getTimeNs();
+    long gatewaySequence = colluders.getFirst().submitOrder(-39 * MILLISECOND_NS);
+    colluders.forEach(gateway -> gateway.network.setPaused(false));
+    fixture.drainAndVerify();
+
+    long sequence = colluders.getFirst().sequencesByGatewaySequence.get(gatewaySequence);
+    List<Committed> feed = fixture.leader.readFeed();
+    Committed order = feed.get((int) sequence - 1);
+    long gainNs = trueTimeNs - order.correctedTimeNs() - order.declaredBoundNs();
+    assertTrue(gainNs <= 6 * MILLISECOND_NS, "gainNs " + gainNs);
+    assertTrue(feed.get((int) sequence).declaredBoundNs() < MILLISECOND_NS);
+  }
+
+  @Test
   void refusesNothingAfterItsOwnStall() {
     fixture.startTrading(2, 5000);
     fixture.workerNetworks[0].setPaused(true);

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -28,6 +30,7 @@ class LargeBasketTest {
   private final SequencerFixture fixture = new SequencerFixture(1, 1);
   private final ScriptedSource source = fixture.sources.getFirst();
   private final List<Long> timesNs = new ArrayList<>();
+  private final Map<Integer, Long> lastTimesNsByGateway = new HashMap<>();
   private long startTimeNs;
 
   @BeforeEach
@@ -103,7 +106,8 @@ class LargeBasketTest {
   private void addBasket(int gatewayId, long offsetNs, int count, int payloadLength) {
     source.addOrders(gatewayId, startTimeNs + offsetNs, 1000, count, payloadLength);
     source.closeThrough(startTimeNs);
-    IntStream.range(0, count).forEach(_ -> timesNs.add(startTimeNs + offsetNs));
+    long timeNs = lastTimesNsByGateway.merge(gatewayId, startTimeNs + offsetNs, Math::max);
+    IntStream.range(0, count).forEach(_ -> timesNs.add(timeNs));
   }
 
   /**

@@ -2,13 +2,13 @@ package org.bilbrook.server.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.ScriptedSource.OrderId;
@@ -16,15 +16,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Compares the merge with its definition for equal clocks: sort all times, and give each gateway's
- * positions to its accepted orders in gateway sequence.
+ * Compares the merge with its definition for equal clocks: raise each accepted order's time to its
+ * gateway's previous one, and sort the times.
  */
 class MergeReferenceTest {
   private static final int SOURCE_COUNT = 3;
   private static final int GATEWAY_COUNT = 12;
 
-  private final TreeMap<Long, Integer> gatewayIdsByTime = new TreeMap<>();
-  private final Map<Integer, Queue<OrderId>> ordersByGateway = new HashMap<>();
+  private final Set<Long> drawnTimesNs = new HashSet<>();
+  private final Map<Integer, Long> lastTimesNsByGateway = new HashMap<>();
+  private final TreeMap<Long, List<OrderId>> ordersByTime = new TreeMap<>();
   private final Map<OrderId, Long> expectedSequences = new HashMap<>();
 
   @ParameterizedTest
@@ -52,14 +53,18 @@ class MergeReferenceTest {
     fixture.closeAllSlots();
 
     List<OrderId> expectedOrder = new ArrayList<>();
-    for (int gatewayId : gatewayIdsByTime.values()) {
-      expectedOrder.add(ordersByGateway.get(gatewayId).remove());
-      expectedSequences.put(expectedOrder.getLast(), (long) expectedOrder.size());
-    }
+    List<Long> expectedTimesNs = new ArrayList<>();
+    ordersByTime.forEach(
+        (timeNs, orders) -> {
+          for (OrderId id : orders) {
+            expectedOrder.add(id);
+            expectedTimesNs.add(timeNs);
+            expectedSequences.put(id, (long) expectedOrder.size());
+          }
+        });
     assertEquals(expectedOrder, fixture.readOrderIds());
     assertEquals(
-        List.copyOf(gatewayIdsByTime.keySet()),
-        fixture.readFeed().stream().map(it -> it.correctedTimeNs()).toList());
+        expectedTimesNs, fixture.readFeed().stream().map(it -> it.correctedTimeNs()).toList());
     Map<OrderId, Long> actualSequences = new HashMap<>();
     fixture.sources.forEach(
         source ->
@@ -71,11 +76,12 @@ class MergeReferenceTest {
     int gatewayId = random.nextInt(1 + random.nextInt(GATEWAY_COUNT));
     ScriptedSource source = fixture.sources.get(gatewayId % SOURCE_COUNT);
 
-    if (random.nextInt(20) == 0 || gatewayIdsByTime.putIfAbsent(timeNs, gatewayId) != null) {
+    if (random.nextInt(20) == 0 || !drawnTimesNs.add(timeNs)) {
       expectedSequences.put(source.addRefusal(gatewayId, RefusalReason.RATE_LIMITED), 0L);
     } else {
       OrderId id = source.addOrders(gatewayId, timeNs, 1000, 1, Long.BYTES + random.nextInt(100));
-      ordersByGateway.computeIfAbsent(gatewayId, _ -> new ArrayDeque<>()).add(id);
+      long raisedTimeNs = lastTimesNsByGateway.merge(gatewayId, timeNs, Math::max);
+      ordersByTime.computeIfAbsent(raisedTimeNs, _ -> new ArrayList<>()).add(id);
     }
   }
 }

@@ -60,14 +60,14 @@ class SequencerTest {
   }
 
   @Test
-  void handsSortedTimesToOrdersInGatewaySequence() {
+  void raisesTimeToThatOfPreviousOrderInGatewaySequence() {
     OrderId firstOrder = first.addOrders(0, timeNs + 300, 5000, 1, 8);
     OrderId secondOrder = first.addOrders(0, timeNs + 100, 1000, 1, 8);
     OrderId otherOrder = second.addOrder(1, timeNs + 200);
     fixture.closeAllSlots();
 
-    assertEquals(List.of(firstOrder, otherOrder, secondOrder), fixture.readOrderIds());
-    assertEquals(timeNs + 100, fixture.readFeed().getFirst().correctedTimeNs());
+    assertEquals(List.of(otherOrder, firstOrder, secondOrder), fixture.readOrderIds());
+    assertEquals(timeNs + 300, fixture.readFeed().getLast().correctedTimeNs());
     assertEquals(5000, first.outcomes.get(secondOrder).declaredBoundNs());
   }
 

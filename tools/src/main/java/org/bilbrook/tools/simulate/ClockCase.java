@@ -55,7 +55,14 @@ public record ClockCase(String name, boolean limitsWinRatios, UnaryOperator<Mark
           createCase(
               "repaired-distant",
               it -> it.stepTargetsAtLogon(500, -1).stepTargets(0, -1).delayTargets(1000)),
-          createCase("jitter-125", it -> it.rampTargetJitter(125, 3)),
+          createCase("jitter-125", it -> it.rampTargetJitter(125, 0, 3)),
+          createCase("jitter-125-races-2", it -> it.rampTargetJitter(125, 0, 3).setRaceSize(2)),
+          createCase("jitter-125-races-16", it -> it.rampTargetJitter(125, 0, 3).setRaceSize(16)),
+          createBurstCase("bursts-10-jitter-50", 10, 1, 50),
+          createBurstCase("bursts-10-jitter-500", 10, 1, 500),
+          createBurstCase("bursts-100-jitter-500", 100, 1, 500),
+          createBurstCase("bursts-20-spaced-jitter-500", 20, 100, 500),
+          createFairCase("small-worker-drift", it -> it.rampMajorityOfSmallWorker(500, 6)),
           createCase("route-change", it -> it.rerouteTargets(150, 40)),
           createCase("route-same-round-trip", it -> it.rerouteTargets(25, -25)),
           createCase("standing-queue", it -> it.rerouteTargets(300, 0)),
@@ -93,6 +100,14 @@ public record ClockCase(String name, boolean limitsWinRatios, UnaryOperator<Mark
 
   private static ClockCase createCase(String name, UnaryOperator<MarketBuilder> setUp) {
     return new ClockCase(name, false, setUp);
+  }
+
+  private static ClockCase createBurstCase(
+      String name, int length, double spacingUs, double jitterUs) {
+    return createCase(
+        name,
+        it ->
+            it.rampTargetJitter(jitterUs, -3, 1).addTargetBursts(length, spacingUs).setRaceSize(6));
   }
 
   private static ClockCase createFairCase(String name, UnaryOperator<MarketBuilder> setUp) {

@@ -15,19 +15,24 @@ import org.bilbrook.core.clock.Probe;
 import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.core.ordering.ModelBuilder;
 import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.core.ordering.SequenceRule;
 import org.bilbrook.tools.scenario.Workload;
 
 /** The service's learning under one set of settings: every estimator, the fit and the model. */
 final class ClockLearner {
   private static final long MODEL_INTERVAL_NS = 500_000_000;
 
+  private final Market market;
   private final GatewayClockEstimator[] estimators;
   private final ClockStatus[] modelledStatuses;
   private final Set<Integer> referenceIds;
   private final long[] floorsNs;
+  private final long[] lastTimesNs;
+  private final long[] lastBoundsNs;
   private final ModelBuilder builder = new ModelBuilder();
   private final MarketSlewTracker slewTracker = new MarketSlewTracker();
   private final LongArrayList timesNs = new LongArrayList();
+  private final LongArrayList assignedTimesNs = new LongArrayList();
   private final LongArrayList boundsNs = new LongArrayList();
   private final List<VirtualIngress> ingresses;
   private final WorkerClocks[] workers;
@@ -35,7 +40,9 @@ final class ClockLearner {
   private long nextBuildNs = Long.MIN_VALUE;
   private long maxBuildDurationNs;
 
-  ClockLearner(Workload workload, List<VirtualIngress> ingresses, ClockSettings settings) {
+  ClockLearner(
+      Market market, Workload workload, List<VirtualIngress> ingresses, ClockSettings settings) {
+    this.market = market;
     int gatewayCount = workload.getScenario().load().gatewayCount();
     referenceIds = workload.findReferenceIds();
     estimators = new GatewayClockEstimator[gatewayCount];
@@ -45,6 +52,8 @@ final class ClockLearner {
     Arrays.setAll(estimators, this::createEstimator);
     modelledStatuses = new ClockStatus[gatewayCount];
     floorsNs = new long[gatewayCount];
+    lastTimesNs = new long[gatewayCount];
+    lastBoundsNs = new long[gatewayCount];
   }
 
   /** Replaces the gateway's estimator with one that resumes from its summary, as a logon does. */
@@ -84,12 +93,20 @@ final class ClockLearner {
     long floorNs = floorsNs[gatewayId];
     floorsNs[gatewayId] = estimator.getStatus().isBeyondWindow() ? 0 : estimator.getWatermarkNs();
     long correctionNs = estimator.getCorrectionNs();
-    long boundNs = estimator.getBoundNs();
+    SequenceRule rule = model.getSequenceRule(gatewayId);
+    long boundNs = estimator.getBoundNs() + rule.pausePenaltyNs();
     for (int index = firstIndex; index < window.getCount(); index++) {
       long timeNs = window.stampsNs.getLong(index) - correctionNs;
       long floorShiftNs = Math.max(0, floorNs - timeNs);
+      estimator.getOrderGaps().addTime(timeNs);
       timesNs.addLong(timeNs + floorShiftNs);
-      boundsNs.addLong(boundNs + floorShiftNs);
+      long assignedNs = rule.assignTimeNs(lastTimesNs[gatewayId], timeNs + floorShiftNs);
+      if (assignedNs > lastTimesNs[gatewayId]) {
+        lastTimesNs[gatewayId] = assignedNs;
+        lastBoundsNs[gatewayId] = boundNs + floorShiftNs;
+      }
+      assignedTimesNs.addLong(assignedNs);
+      boundsNs.addLong(Math.max(boundNs + floorShiftNs, lastBoundsNs[gatewayId]));
     }
   }
 
@@ -98,6 +115,7 @@ final class ClockLearner {
    */
   void finishWindow(long nowNs) {
     timesNs.clear();
+    assignedTimesNs.clear();
     boundsNs.clear();
     for (int index = 0; index < workers.length; index++) {
       VirtualIngress ingress = ingresses.get(index);
@@ -139,6 +157,11 @@ final class ClockLearner {
     return timesNs.getLong(index);
   }
 
+  /** Returns that time after the {@link SequenceRule}. */
+  long getAssignedTimeNs(int index) {
+    return assignedTimesNs.getLong(index);
+  }
+
   long getBoundNs(int index) {
     return boundsNs.getLong(index);
   }
@@ -148,6 +171,7 @@ final class ClockLearner {
   }
 
   private GatewayClockEstimator createEstimator(int gatewayId) {
-    return workers[gatewayId % workers.length].createEstimator(gatewayId, gatewayId);
+    return workers[market.getIngressIndex(gatewayId, workers.length)].createEstimator(
+        gatewayId, gatewayId);
   }
 }

@@ -87,6 +87,9 @@ public final class MarketBuilder {
   private boolean hasReferences;
   private long logonIntervalNs;
   private long ingressJumpNs;
+  private int raceSize = 4;
+  private Market.Bursts bursts = Market.Bursts.NONE;
+  private Set<Integer> isolatedIds = Set.of();
 
   MarketBuilder(String name, long seed) {
     this.name = name;
@@ -97,7 +100,7 @@ public final class MarketBuilder {
   }
 
   Market buildMarket() {
-    var races = new Scenario.Races(3000, 4, 20_000, RACER_COUNT);
+    var races = new Scenario.Races(3000, raceSize, 20_000, RACER_COUNT);
     var load =
         new Scenario.Load(
             40_000, GATEWAY_COUNT, 1, new IntRange(24, 40), new IntRange(1, 1), List.of(), races);
@@ -113,7 +116,14 @@ public final class MarketBuilder {
             new Scenario.Participants(1, false),
             List.of());
     Set<Integer> reconnectingIds = logonIntervalNs == 0 ? Set.of() : Set.copyOf(targetIds);
-    return new Market(scenario, extraDelays, reconnectingIds, logonIntervalNs, ingressJumpNs);
+    return new Market(
+        scenario,
+        extraDelays,
+        reconnectingIds,
+        logonIntervalNs,
+        ingressJumpNs,
+        bursts,
+        isolatedIds);
   }
 
   MarketBuilder usePtp() {
@@ -178,15 +188,38 @@ public final class MarketBuilder {
     return stepTargets(sizeUs, delayS - WARM_UP_NS / 1e9);
   }
 
-  MarketBuilder rampTargetJitter(double deviationUs, double durationS) {
+  MarketBuilder rampTargetJitter(double deviationUs, double startS, double durationS) {
     targetIds.forEach(
         id ->
             addEvent(
                 ClockEvent.Kind.JITTER_RAMP,
                 id,
-                0,
+                startS,
                 drawScaled(durationS),
                 drawScaled(deviationUs)));
+    return this;
+  }
+
+  MarketBuilder setRaceSize(int gatewayCount) {
+    raceSize = gatewayCount;
+    return this;
+  }
+
+  /** Makes each racing order of a target the first of a burst. */
+  MarketBuilder addTargetBursts(int length, double spacingUs) {
+    bursts =
+        new Market.Bursts(Set.copyOf(targetIds), length, Math.round(1e3 * drawScaled(spacingUs)));
+    return this;
+  }
+
+  /** Gives three targets a worker to themselves, and lets two of them drift together. */
+  MarketBuilder rampMajorityOfSmallWorker(double sizeUs, double durationS) {
+    isolatedIds = Set.copyOf(targetIds.subList(0, 3));
+    double errorUs = drawErrorUs(sizeUs);
+    double scaledDurationS = drawScaled(durationS);
+    for (int id : targetIds.subList(0, 2)) {
+      addEvent(ClockEvent.Kind.OFFSET_RAMP, id, 0, scaledDurationS, errorUs);
+    }
     return this;
   }
 

@@ -103,7 +103,7 @@ final class ModelScorer {
     for (int index = 0; index < window.getCount(); index++) {
       int gatewayId = window.gatewayIds.getInt(index);
       long boundNs = learner.getBoundNs(index);
-      long errorNs = learner.getTimeNs(index) - window.trueTimesNs.getLong(index);
+      long errorNs = learner.getAssignedTimeNs(index) - window.trueTimesNs.getLong(index);
       outOfBoundCount += Math.abs(errorNs) > boundNs && !health.isBackdater(gatewayId) ? 1 : 0;
       if (health.isHealthy(gatewayId)) {
         long declaredNs =

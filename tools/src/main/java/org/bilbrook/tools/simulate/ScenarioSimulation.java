@@ -33,6 +33,7 @@ public final class ScenarioSimulation {
   private static final int MIN_INGRESS_COUNT = 2;
   private static final int GATEWAYS_PER_INGRESS = 120;
 
+  private final Market market;
   private final Scenario scenario;
   private final List<VirtualIngress> ingresses = new ArrayList<>();
   private final Workload workload;
@@ -46,11 +47,12 @@ public final class ScenarioSimulation {
   private final KeySorter trueTimeSorter = new KeySorter();
 
   private ScenarioSimulation(Market market) {
+    this.market = market;
     scenario = market.scenario();
     workload = new Workload(scenario);
     int gatewayCount = scenario.load().gatewayCount();
     int ingressCount = Math.max(MIN_INGRESS_COUNT, gatewayCount / GATEWAYS_PER_INGRESS);
-    FaultPlan faults = drawFaults(workload, ingressCount);
+    FaultPlan faults = drawFaults(market, workload, ingressCount);
     for (int index = 0; index < ingressCount; index++) {
       ingresses.add(
           new VirtualIngress(workload, index, faults, index == 0 ? market.ingressJumpNs() : 0));
@@ -59,7 +61,7 @@ public final class ScenarioSimulation {
         IntStream.range(0, gatewayCount)
             .mapToObj(id -> new VirtualGateway(market, workload, id, ingresses, faults))
             .toList();
-    learner = new ClockLearner(workload, ingresses, ClockSettings.DEFAULTS);
+    learner = new ClockLearner(market, workload, ingresses, ClockSettings.DEFAULTS);
     learners.add(learner);
     health = new GatewayHealth(gateways.stream().map(VirtualGateway::getClock).toList());
     ServiceRule service = new ServiceRule(learner, workload.createRandom("tie seeds", 0));
@@ -82,11 +84,11 @@ public final class ScenarioSimulation {
     return simulation.runWindows();
   }
 
-  private static FaultPlan drawFaults(Workload workload, int ingressCount) {
+  private static FaultPlan drawFaults(Market market, Workload workload, int ingressCount) {
     int gatewayCount = workload.getScenario().load().gatewayCount();
     List<String> ingressNames =
         IntStream.range(0, gatewayCount)
-            .mapToObj(id -> VirtualIngress.getName(id % ingressCount))
+            .mapToObj(id -> VirtualIngress.getName(market.getIngressIndex(id, ingressCount)))
             .toList();
     List<String> relayNames =
         IntStream.range(0, workload.getScenario().participants().count())
@@ -107,7 +109,7 @@ public final class ScenarioSimulation {
     ClockSettings defaults = ClockSettings.DEFAULTS;
     var strictSettings =
         new ClockSettings(defaults.maxClockDeviationNs(), defaults.maxWindowNs(), true);
-    var strictLearner = new ClockLearner(workload, ingresses, strictSettings);
+    var strictLearner = new ClockLearner(market, workload, ingresses, strictSettings);
     learners.add(strictLearner);
     addRule(
         "strict_reported_bounds",

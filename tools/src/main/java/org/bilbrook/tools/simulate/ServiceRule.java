@@ -40,7 +40,7 @@ final class ServiceRule implements OrderingRule {
       int gatewayId = window.gatewayIds.getInt(index);
       nextIndexByGateway[gatewayId] = index;
       sortKeysNs[index] =
-          learner.getTimeNs(index)
+          learner.getAssignedTimeNs(index)
               - model.getShapeOffsetNs(gatewayId)
               + model.getPenaltyNs(gatewayId);
       minKeyNs = Math.min(minKeyNs, sortKeysNs[index]);

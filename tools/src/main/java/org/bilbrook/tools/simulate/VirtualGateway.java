@@ -1,6 +1,7 @@
 package org.bilbrook.tools.simulate;
 
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayQueue;
 import org.bilbrook.client.clock.ClockSource;
@@ -45,6 +46,9 @@ final class VirtualGateway implements ClockSource {
   /** Pairs of a reply's arrival time and its market timestamp. */
   private final LongArrayQueue replies = new LongArrayQueue();
 
+  /** The times of the orders that follow racing ones in their bursts. */
+  private final PriorityQueue<Long> burstTimesNs = new PriorityQueue<>();
+
   private long nextLogonNs;
   private long frameTimeNs;
   private long samplerTimeNs;
@@ -65,7 +69,7 @@ final class VirtualGateway implements ClockSource {
         market.reconnectingIds().contains(gatewayId)
             ? extraDelayRandom.nextLong(market.logonIntervalNs())
             : Long.MAX_VALUE;
-    ingress = ingresses.get(gatewayId % ingresses.size());
+    ingress = ingresses.get(market.getIngressIndex(gatewayId, ingresses.size()));
     faults = faultPlan.getClientFaults(Fault.Target.GATEWAY, gatewayId);
     schedule = workload.createSchedule(gatewayId);
     clock = workload.createGatewayClock(gatewayId);
@@ -100,17 +104,16 @@ final class VirtualGateway implements ClockSource {
     while (true) {
       long dueNs =
           Math.clamp(
-              schedule.getTimeNs(),
+              getNextOrderTimeNs(),
               frameTimeNs + MIN_FRAME_INTERVAL_NS,
               frameTimeNs + IDLE_FRAME_INTERVAL_NS);
-      if (dueNs >= endNs && schedule.getTimeNs() >= endNs) {
+      if (dueNs >= endNs && getNextOrderTimeNs() >= endNs) {
         return;
       }
       frameTimeNs = Math.min(dueNs, endNs - 1);
       int firstIndex = window.getCount();
-      while (schedule.getTimeNs() <= frameTimeNs) {
-        stampArrival(window);
-        schedule.advanceSchedule();
+      while (getNextOrderTimeNs() <= frameTimeNs) {
+        stampNextArrival(window);
       }
       sendFrame(window, firstIndex, learners);
     }
@@ -136,15 +139,36 @@ final class VirtualGateway implements ClockSource {
         + (slewingClock == null ? 0 : slewingClock.getSlewedErrorNs(timeNs));
   }
 
-  private void stampArrival(OrderWindow window) {
-    long timeNs = schedule.getTimeNs();
+  private long getNextOrderTimeNs() {
+    Long burstTimeNs = burstTimesNs.peek();
+    return burstTimeNs == null ? schedule.getTimeNs() : Math.min(burstTimeNs, schedule.getTimeNs());
+  }
+
+  private void stampNextArrival(OrderWindow window) {
+    long timeNs = getNextOrderTimeNs();
+    if (timeNs < schedule.getTimeNs()) {
+      stampArrival(window, burstTimesNs.remove(), 1, GatewaySchedule.NO_RACE);
+      return;
+    }
+    stampArrival(window, timeNs, schedule.getOrderCount(), schedule.getRaceId());
+    Market.Bursts bursts = market.bursts();
+    if (schedule.getRaceId() != GatewaySchedule.NO_RACE
+        && bursts.gatewayIds().contains(gatewayId)) {
+      for (int index = 1; index < bursts.length(); index++) {
+        burstTimesNs.add(timeNs + index * bursts.spacingNs());
+      }
+    }
+    schedule.advanceSchedule();
+  }
+
+  private void stampArrival(OrderWindow window, long timeNs, int orderCount, int raceId) {
     long meanErrorNs = clock.getMeanErrorNs(timeNs);
     long stampNs = EPOCH_NS + timeNs + meanErrorNs + clock.drawStampDeviationNs(timeNs);
     // Arrival order is scored at its best: as if each order were sent at once, without a frame.
     orderArrivalNs = Math.max(orderArrivalNs, timeNs + drawUplinkDelayNs());
-    for (int i = 0; i < schedule.getOrderCount(); i++) {
+    for (int i = 0; i < orderCount; i++) {
       window.gatewayIds.addInt(gatewayId);
-      window.raceIds.addInt(schedule.getRaceId());
+      window.raceIds.addInt(raceId);
       window.trueTimesNs.addLong(EPOCH_NS + timeNs);
       window.stampsNs.addLong(stampNs);
       window.meanErrorsNs.addLong(meanErrorNs);

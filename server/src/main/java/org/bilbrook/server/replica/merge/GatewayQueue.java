@@ -1,19 +1,21 @@
 package org.bilbrook.server.replica.merge;
 
 import org.agrona.MutableDirectBuffer;
+import org.bilbrook.core.ordering.SequenceRule;
 import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.PackedOutcomes;
 import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's list of one gateway's runs that lack outcomes, in gateway sequence. The orders'
- * times are sorted apart from them, in {@link PendingTimes}, and each sorted time takes the head
- * order. That keeps the gateway's sequence without making it late.
+ * The leader's list of one gateway's runs that lack outcomes, in gateway sequence. The {@link
+ * SequenceRule} gives the orders ascending times, which wait apart from them in {@link
+ * PendingTimes}. Each sorted time takes the head order.
  *
- * <p>If each time is within {@code b} of its order's true time, and true times follow the sequence,
- * then the k-th smallest time is within {@code b} of the k-th true time. The bound of a reassigned
- * time is therefore the largest bound among the runs that still have an order or a time pending.
+ * <p>If each stamp is within {@code b} of its order's true time, and true times follow the
+ * sequence, then so is the latest stamp up to that order. A declared bound is therefore the largest
+ * bound among the runs that still have an order or a time pending, or whose time a later order has
+ * taken.
  */
 final class GatewayQueue {
   private final int gatewayId;
@@ -25,6 +27,10 @@ final class GatewayQueue {
 
   /** Includes the confirmations of earlier clients, which must not be logged. */
   private long maxConfirmedSequence;
+
+  // The time of the last queued order, and the bound of the run that it came from.
+  private long lastTimeNs = SequenceRule.NO_TIME_NS;
+  private int lastTimeBoundNs;
 
   private long maximaScanNumber;
   private int maxBoundNs;
@@ -91,6 +97,30 @@ final class GatewayQueue {
     confirmedSequence = 0;
   }
 
+  /** Returns the time that precedes a new run, whose earliest time is {@code minTimeNs}. */
+  long startTimes(long minTimeNs) {
+    if (isEmpty() && minTimeNs < lastTimeNs) {
+      // The horizon follows every sequenced order, and a clamp to it widens the bound.
+      lastTimeNs = minTimeNs;
+    }
+    return lastTimeNs;
+  }
+
+  /**
+   * Records a run's times, and returns their bound.
+   *
+   * @param minTimeNs the earliest time before the {@link SequenceRule}
+   * @param maxTimeNs the last time after it
+   */
+  int recordTimes(long minTimeNs, long maxTimeNs, int boundNs) {
+    int runBoundNs = minTimeNs < lastTimeNs ? Math.max(boundNs, lastTimeBoundNs) : boundNs;
+    if (maxTimeNs > lastTimeNs) {
+      lastTimeNs = maxTimeNs;
+      lastTimeBoundNs = boundNs;
+    }
+    return runBoundNs;
+  }
+
   void addRun(Run run) {
     if (lastRun == null) {
       firstRun = run;
@@ -145,6 +175,7 @@ final class GatewayQueue {
     }
     lastRun = null;
     nextInputSequence = nextOutcomeSequence;
+    lastTimeNs = SequenceRule.NO_TIME_NS;
   }
 
   /** Forgets the maxima once in each scan, which then includes every unfinished run again. */

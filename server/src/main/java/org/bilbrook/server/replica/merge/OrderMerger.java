@@ -13,6 +13,7 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayQueue;
 import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.core.ordering.PreparedModel;
+import org.bilbrook.core.ordering.SequenceRule;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
@@ -62,6 +63,7 @@ public final class OrderMerger {
   private final GatewayQueue[] queues = new GatewayQueue[Limits.MAX_GATEWAY_COUNT];
   private final int[] movementsNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
+  private final SequenceRule[] sequenceRules = new SequenceRule[Limits.MAX_GATEWAY_COUNT];
   private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
   private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
   private final IntArrayQueue endedGatewayIds = new IntArrayQueue(-1);
@@ -125,6 +127,7 @@ public final class OrderMerger {
     times.setModel(model);
     Arrays.setAll(penaltiesNs, model::getPenaltyNs);
     maxPenaltyNs = Arrays.stream(penaltiesNs).max().orElseThrow();
+    Arrays.setAll(sequenceRules, model::getSequenceRule);
     Arrays.setAll(
         movementsNs,
         id ->
@@ -569,14 +572,17 @@ public final class OrderMerger {
       return run;
     }
     long baseTimeNs = header.baseStampNs() - header.correctionNs();
-    long maxTimeNs = Long.MIN_VALUE;
+    SequenceRule rule = sequenceRules[gatewayId];
+    GatewayQueue queue = queues[gatewayId];
+    long minTimeNs = baseTimeNs + scanner.getMinNewTimeOffsetNs();
+    long timeNs = queue.startTimes(minTimeNs);
     times.ensureCapacity(run.queuedCount);
     for (; offset < limit; offset += OrderRecord.getRecordLength(buffer, offset)) {
-      long timeNs = baseTimeNs + OrderRecord.getTimeOffsetNs(buffer, offset);
-      maxTimeNs = Math.max(maxTimeNs, timeNs);
+      timeNs = rule.assignTimeNs(timeNs, baseTimeNs + OrderRecord.getTimeOffsetNs(buffer, offset));
       times.addTime(gatewayId, timeNs);
     }
-    run.maxTimeNs = maxTimeNs;
+    run.maxTimeNs = timeNs;
+    run.boundNs = queue.recordTimes(minTimeNs, timeNs, run.boundNs + rule.pausePenaltyNs());
     return run;
   }
 }

@@ -79,6 +79,10 @@ final class RunScanner {
     return isResent ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
   }
 
+  int getMinNewTimeOffsetNs() {
+    return minNewTimeOffsetNs;
+  }
+
   int getMaxPayloadLength() {
     return maxPayloadLength;
   }

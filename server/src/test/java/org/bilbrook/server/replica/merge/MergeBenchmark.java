@@ -26,6 +26,7 @@ final class MergeBenchmark {
   private static final int SLOTS_PER_FRAME = 4;
   private static final int SLOTS_PER_ROUND = 3000;
   private static final int ROUND_COUNT = 5;
+  private static final int JITTER_NS = 3000;
   private static final int KNOT_NOISE_NS = 300;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -118,7 +119,12 @@ final class MergeBenchmark {
           timeNs += intervalNs * random.nextExponential(), count++) {
         length +=
             OrderRecord.writeRecord(
-                records, length, (int) timeNs, entry, 0, random.nextInt(24, 41));
+                records,
+                length,
+                (int) (timeNs + JITTER_NS * (4 + random.nextGaussian())),
+                entry,
+                0,
+                random.nextInt(24, 41));
       }
       long sequence = merger.getNextInputSequence(id);
       writer

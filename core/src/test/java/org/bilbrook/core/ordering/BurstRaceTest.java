@@ -1,0 +1,55 @@
+package org.bilbrook.core.ordering;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A noisy clock's share of six-way ties does not depend on how its gateway sends orders. */
+class BurstRaceTest {
+  private static final long SEED = 4242;
+
+  @ParameterizedTest
+  @CsvSource({
+    "50, 1, 0, 0",
+    "50, 10, 0, 0",
+    "50, 100, 5, 0",
+    "50, 100, 0, 20000",
+    "70, 10, 20, 0",
+    "500, 1, 0, 0",
+    "500, 2, 0, 0",
+    "500, 100, 0, 0",
+    "500, 100, 50, 0",
+    "500, 100, 200, 0",
+    "500, 1, 0, 6000",
+    "500, 100, 0, 3000"
+  })
+  void firstOrderOfBurstWinsItsShareUnderItsPublishedDistribution(
+      double jitterUs, int burstLength, double spacingUs, double ordersPerSecond) {
+    BurstRace.Result result =
+        new BurstRace(jitterUs, burstLength, spacingUs, ordersPerSecond, 0).runRaces(SEED);
+
+    assertTrue(result.winShare() >= 0.1, result.toString());
+    assertTrue(result.winShare() <= (jitterUs < 70 ? 0.3 : 0.2), result.toString());
+    assertEquals(0.5, result.earlyShare(), 0.1, result.toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 60000, 200", "500, 6000, 2000", "500, 6000, 4000"})
+  void busyGatewayGainsNothingByPausingBeforeRace(
+      double jitterUs, double ordersPerSecond, double pauseUs) {
+    BurstRace.Result result =
+        new BurstRace(jitterUs, 1, 0, ordersPerSecond, pauseUs).runRaces(SEED);
+
+    assertTrue(result.winShare() <= 0.3, result.toString());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/pause-before-race.md")
+  void busyGatewayGainsNothingByShortPauseBeforeRace() {
+    busyGatewayGainsNothingByPausingBeforeRace(500, 6000, 1000);
+  }
+}
