@@ -19,6 +19,8 @@ Four seeds, 6 s each, on which the factor was also chosen:
 | A shared error of 1.2 | 64.1 to 67.8 | 1.13 to 2.19 | | 0 |
 | 0.7, and every offset corrected in full | 65.4 to 69.9 | 0.68 to 0.82, and 1.62 in one seed | 0.69 to 0.83 | 0 to 22 in 2.4 million orders |
 
+On four other seeds the largest win ratio is 1.43 to 1.81 times that of true offsets, and 1.25 to 1.83 at one distance. The gain is 0.91 to 1.12.
+
 The last row was not kept: the benchmark fails a run that inverts pairs beyond true reported bounds. A penalty moves the tail just as a correction does.
 
 **Failed attempt.** Removing the jitter's share from the reports, to [find a group's bias](../zone-bias.md), changed nothing. Under a one-sided tail, reports grow toward the tail's side whatever the bias is.
