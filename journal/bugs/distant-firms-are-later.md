@@ -31,3 +31,5 @@ then has each key up to 880 µs before the others, exactly what the honest firm 
 
 **Test.** `SustainedReleaseTest.firmBeyondMedianDelayIsLaterByAtMostItsExcessUntilItIsPinned` checks [the bound](../../docs/concepts/limits.md#a-distant-firm), and
 `EarlyKnowledgeTest.inflatedRoundTripGainsNothingAndIsReported` shows the promise that takes precedence.
+
+`SustainedReleaseTest.firmBeyondMedianDelayIsNotLaterWithoutPin` is an expected failure.

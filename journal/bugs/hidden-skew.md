@@ -36,3 +36,5 @@ It then corrects a doubtful baseline less, and publishes wider tails for it.
 Leaving both uncorrected would give up corrections on even paths.
 
 **Tests.** `ScenarioSimulationTest.hiddenSkewCausesNoOverconfidence` and `hiddenSkewKeepsDeclaredBoundsAndFlagsNoClock`.
+
+`ClockLimitTest.pathThatBecomesUnevenDoesNotMoveRightClock`, an expected failure, shows a right clock that a skew of 500 µs moves by 316 µs.

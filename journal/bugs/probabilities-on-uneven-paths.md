@@ -1,6 +1,6 @@
 # Published probabilities are miscalibrated on uneven paths
 
-**Fixed, apart from a limit in principle.** Found in simulation; see [path asymmetry](../path-asymmetry.md).
+**Open** where reports are absent or loose; the avoidable errors found so far are fixed. Found in simulation; see [path asymmetry](../path-asymmetry.md).
 
 **Symptom.** Published probabilities were off by 0.09 to 0.35.
 
@@ -44,3 +44,5 @@ The last column also applies the 7 µs to references. These priors were fitted t
 
 [The attribution](../calibration.md) separates sampling noise and [a limit in principle](../../docs/concepts/limits.md#probabilities-of-errors-that-probes-hide) from this bug, and has the fixes.
 Inside that limit, errors of 0.35 remain, as large as before.
+
+An independent model reviewer found that the limit proves only an error above 0.08, not one of this size. `UnevenPathCalibrationTest`, an expected failure, measures 0.35.

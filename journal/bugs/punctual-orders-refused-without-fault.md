@@ -30,3 +30,6 @@ An independent model tester accepted this as [a limit in principle](../../docs/c
 0.1 to 3.9% it explains was not traced.
 
 **Tests.** `StalledHostTest`, `EvictionTest`, `WindowTest.acceptsFreshOrderInFirstFrameAfterStall`, `StampSchedulerTest` and `OrderResubmitterTest`.
+
+**Open.** On 0.4.0, a model's runs without a fault refused 0.04% of the orders as late with 1,009 participants, and 1.6% in `ramp.toml` on 10 CPUs. A quiet market refused nine while a follower restarted.
+Under overlapping faults, two runs of an independent model tester refused 1% and 10%. None was traced, so it is not shown that clients' stalls explain them, and there is no expected-failure test.

@@ -55,3 +55,5 @@ A clock that most peers leave sends the probes of one that missed their repair, 
 **Tests.** In `TimeSynchronizerTest`: `boundCoversSmallJumpOfOwnClock` and `endOfDelayPresentAtStartKeepsNodeSynchronized`.
 In `GoodClockTest`: `smallJumpOfMarketTimeFlagsNoClock`, `repeatedJumpsWithinLaterBoundOfMarketTimeFlagNoClock` and `jumpOfMarketTimeWithinRoundTripFlagsNoClock`.
 In `ClockLimitTest`: `flagOfWorkersOnlyFirmEndsAfterJumpIsReversed` and `clockThatMostPeersLeaveIsCorrectedToTheirTimeWithEqualPenalty`.
+
+`jumpOfIngressClockDoesNotFlagWorkersOnlyFirm` is an expected failure. Not traced: 16 good clocks were flagged during a stall in [the full job](../full-job.md#sixth-question).

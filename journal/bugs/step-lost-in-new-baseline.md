@@ -196,3 +196,5 @@ The 48 markets with one to three reversed steps were not traced, nor rerun after
 **Tests.** `StepInNewBaselineTest`. `reversedStepOnWorkerWithTwoFirmsKeepsBoundsWithinWindow` shows the NaN offset, and `stepAfterNarrowedReportIsNotTakenForRepair` the step that was taken for a repair.
 `stepFollowedBySlewIsFlaggedAndCorrected`, `partlyReversedStepOfJitteryClockIsFlaggedAndCorrected`, `stepUnderOscillatingMarketTimeIsFlaggedAndCorrected`, `stepUnderHeavyQueueingStaysFlagged` and `stepInFirstTwoBlocksIsFlaggedAndCorrected` show the lost flag.
 `commonRepairOfPeersDoesNotCancelStepInNewBaseline` and `CommonMovementTest` show the cancelled step.
+
+`repairOnUnevenPathIsNotFlagged`, an expected failure, shows what remains: a repaired clock that stays flagged and is miscorrected by 500 µs.

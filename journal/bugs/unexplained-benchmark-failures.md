@@ -1,6 +1,6 @@
-# Failures of benchmark runs without a known cause (open)
+# Open: failures of benchmark runs without a known cause
 
-Each was seen once, on real processes of 0.2.0 or earlier. None has been reproduced, so none has a test.
+Each was seen once, on real processes of 0.2.0 or earlier, and the last of 0.4.0. None has been reproduced, so none has a test.
 
 | Failure | Record | Attempts |
 |---|---|---|
@@ -8,6 +8,7 @@ Each was seen once, on real processes of 0.2.0 or earlier. None has been reprodu
 | Ten minutes at the peak rate ended seconds behind | slow-readers.md | Twenty minutes of `soak.toml` on 0.3.0 did not repeat it. Replay could starve (bug-replay-starves-under-compensation.md), but that is not shown to be the cause |
 | One path collapsed with datagrams, and did not recover | datagram-frames.md | See below |
 | The load generator's warm-up hung for 115 s, and a load process ended with "closed by peer" | distributed-load.md | 40 warm-ups of `peak.toml` on an overloaded host all passed. Two races that can end a load process were fixed earlier |
+| Five participants stayed late for 50 s on saturated cores, while market time moved by 2.7 ms | record-check-0.4.0.md | None |
 
 We ran the first one's market on the estimator of 0.2.0, in virtual time. Every order was refused in 0 of 100 seeds with first echoes
 up to 3 s late, in 0 of 100 with market time up to 500 ppm off, and in 14 of 100 with the leader's UTC offset wrong by up to 20 ms.

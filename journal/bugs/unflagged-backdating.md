@@ -27,3 +27,5 @@ A firm can also resend other contents for orders that the leader held and discar
 would end only if each gateway sent digests of its orders to a second ingress. That doubles the frames and changes the clients' protocol, and was not built.
 
 **Tests.** `LateOrderTest` has the fixed parts. `ClockLimitTest` and `OutageBackdatingTest` test the bounds.
+
+`ClockLimitTest.steadyBackdatingOf45MicrosecondsIsPenalized` is an expected failure.

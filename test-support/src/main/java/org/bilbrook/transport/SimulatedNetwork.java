@@ -48,6 +48,11 @@ public final class SimulatedNetwork implements Network {
     return host;
   }
 
+  /** Returns the heap bytes that the send queues of its connections occupy. */
+  public long getSendQueueCapacity() {
+    return connections.stream().mapToLong(it -> it.outbound.getBuffer().capacity()).sum();
+  }
+
   /** Calls {@code agent.onStart()}, and from now on runs it after each poll. */
   public void addAgent(Agent agent) {
     agent.onStart();

@@ -140,6 +140,17 @@ class ClockLimitTest {
     assertEquals(0, (double) gateway.estimator.getCorrectionNs(), 1e3 * NOISE_US);
   }
 
+  /** These are also the probes of a clock that slews by 500 us, which must be corrected. */
+  @Test
+  @ExpectedFailure("journal/bugs/hidden-skew.md")
+  void pathThatBecomesUnevenDoesNotMoveRightClock() {
+    gateway.uplinkUs = createRamp(DELAY_US, DELAY_US + 500, 7, 3);
+    gateway.downlinkUs = createRamp(DELAY_US, DELAY_US - 500, 7, 3);
+    market.runFor(15);
+
+    assertEquals(0, gateway.getCorrectionErrorUs(), NOISE_US, "the correction's error in us");
+  }
+
   @Test
   @ExpectedFailure("journal/bugs/small-ingress-jump-flags-good-clocks.md")
   void jumpOfIngressClockDoesNotFlagWorkersOnlyFirm() {
@@ -200,6 +211,17 @@ class ClockLimitTest {
     double maxGainNs =
         BackdatingDetector.TOLERANCE_NS + gateway.estimator.getJitterExtentNs() / 2.0;
     assertTrue(gainNs <= maxGainNs, "gainNs " + gainNs);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/unflagged-backdating.md")
+  void steadyBackdatingOf45MicrosecondsIsPenalized() {
+    gateway.frameIntervalUs = 500;
+    gateway.backdatingUs = timeS -> -45;
+    runWarmUp();
+
+    long excessNs = gateway.estimator.createSummary().backdatingExcessNs();
+    assertTrue(excessNs > 0, "backdatingExcessNs is " + excessNs);
   }
 
   private void runWarmUp() {

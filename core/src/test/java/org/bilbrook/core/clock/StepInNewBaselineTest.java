@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +96,21 @@ class StepInNewBaselineTest {
     market.logOn(gateway, 0);
 
     assertFinalState(market, gateway, isFaulty ? ClockStatus.BOUND_REFUTED : ClockStatus.HEALTHY);
+  }
+
+  /** The path is uneven by 400 us, which is over half of the repair. */
+  @Test
+  @ExpectedFailure("journal/bugs/step-lost-in-new-baseline.md")
+  void repairOnUnevenPathIsNotFlagged() {
+    SimulatedMarket market = createMarket(1, 1);
+    SimulatedGateway gateway = market.gateways.get(0);
+    gateway.uplinkUs = timeS -> 1_900;
+    gateway.downlinkUs = timeS -> 1_100;
+    gateway.offsetUs = timeS -> timeS < 6 ? 500 : 0;
+    gateway.reportedBoundUs = timeS -> timeS < 6 ? 520 : 20;
+    market.runFor(6);
+
+    assertFinalState(market, ClockStatus.HEALTHY);
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +100,15 @@ class ResentOrderTest {
     startHandoverAfterOutage();
 
     assertOnlyExpiredOrdersAreRefused();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/resent-orders-expire.md")
+  void acceptsAllPunctualOrdersOfWorkerThatCrashedInOutage() {
+    startHandoverAfterOutage();
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(), fixture.gateways.getFirst().getRefusalReasons());
   }
 
   /** The stall delays the session's first probe, which widens the clock's own bound. */

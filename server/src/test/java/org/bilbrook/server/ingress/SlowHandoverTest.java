@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +21,14 @@ class SlowHandoverTest {
     runHandover(40_000_000);
 
     assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/resent-orders-expire.md")
+  void refusesNothingIfResendOutlastsHold() {
+    runHandover(25_000_000);
+
+    assertEquals(Set.of(), fixture.gateways.getFirst().getRefusalReasons());
   }
 
   /** The bound of "A slow resend" in docs/concepts/limits.md. */

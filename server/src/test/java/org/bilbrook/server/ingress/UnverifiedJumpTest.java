@@ -9,6 +9,7 @@ import java.util.Map;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,38 @@ class UnverifiedJumpTest {
   void declaredBoundCoversJump(long jumpUs) {
     lastAnswerTimeNs = fixture.marketClock.getTimeNs();
     jumpNs = jumpUs * 1000;
+
+    assertDeclaredBoundsHold();
+  }
+
+  /** The new client's clock has the same error as the ingress's, and reports 50 us. */
+  @Test
+  @ExpectedFailure("journal/bugs/bounds-need-true-report.md")
+  void declaredBoundCoversJumpBeforeLogon() {
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    jumpNs = 1_800_000;
+    gateway.setOrderRate(0);
+    fixture.runUntil(gateway::isDrained);
+    gateway.client.close();
+    gateway = fixture.startGateway(fixture.createSettings("firm0", OrderEntryFixture.TOKEN, 0));
+    gateway.clockErrorNs = jumpNs;
+    fixture.runUntil(gateway::isLoggedOn);
+
+    assertDeclaredBoundsHold();
+  }
+
+  @Test
+  void missingAnswersAloneWidenNoBound() {
+    int initialBoundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
+
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    fixture.runMilliseconds(300);
+
+    int boundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
+    assertEquals(initialBoundNs, boundNs, initialBoundNs / 2.0);
+  }
+
+  private void assertDeclaredBoundsHold() {
     gateway.setOrderRate(0);
     Map<Long, Long> trueTimesNs = new HashMap<>();
     while (trueTimesNs.size() < 300) {
@@ -52,17 +85,6 @@ class UnverifiedJumpTest {
       long errorNs = order.correctedTimeNs() - trueTimesNs.get(order.tag());
       assertTrue(Math.abs(errorNs) <= order.declaredBoundNs(), order + ", errorNs " + errorNs);
     }
-  }
-
-  @Test
-  void missingAnswersAloneWidenNoBound() {
-    int initialBoundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
-
-    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
-    fixture.runMilliseconds(300);
-
-    int boundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
-    assertEquals(initialBoundNs, boundNs, initialBoundNs / 2.0);
   }
 
   private final class IngressClock implements MarketClock {

@@ -24,6 +24,7 @@ import org.bilbrook.protocol.sbe.feed.TreeKeyEncoder;
 import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.relay.RawParticipant.Link;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -151,21 +152,23 @@ class EarlyKnowledgeTest {
     assertTrue(leadNs <= tree.settings.spreadTargetNs() / 4, "lead " + leadNs);
   }
 
+  @Test
+  @ExpectedFailure("journal/bugs/small-jump-releases-early.md")
+  void jumpOfOneMillisecondDoesNotAdvanceRelease() {
+    long firstTimeNs = releaseBatchAcrossJump(MILLISECOND_NS);
+
+    long leadNs = honest.getDelivery(201).releaseTimeNs() - firstTimeNs;
+    assertTrue(leadNs <= tree.settings.spreadTargetNs() / 4, "leadNs " + leadNs);
+  }
+
   /** A limit in principle: no clock on the batch's path contradicts the jump. */
   @ParameterizedTest
   @ValueSource(longs = {500_000, 1_000_000, 50_000_000})
   void jumpWithoutWitnessAdvancesReleaseByAtMostItsSizeAndNotBeforeCommit(long jumpNs) {
-    raw.openFeed(relayPorts.getFirmPort(0));
     long commitTimeNs = tree.getMarketTimeNs();
-    tree.commitBatch(tree.proposeBatch());
-    tree.simulation.runFor(2 * PATH_DELAY_NS);
-    tree.marketClock.advanceTo(tree.getMarketTimeNs() + jumpNs);
 
-    tree.simulation.runUntil(() -> tree.leader.getReleasedBatchNumber() == 201, SECOND_NS);
-    long acknowledgementTimeNs = tree.getMarketTimeNs();
-    tree.simulation.runFor(10 * MILLISECOND_NS);
+    long firstTimeNs = releaseBatchAcrossJump(jumpNs);
 
-    long firstTimeNs = Math.min(acknowledgementTimeNs, raw.keyTimesNs.get(201L)) - jumpNs;
     long releaseTimeNs = honest.getDelivery(201).releaseTimeNs();
     assertTrue(
         firstTimeNs >= Math.max(releaseTimeNs - jumpNs, commitTimeNs),
@@ -336,5 +339,19 @@ class EarlyKnowledgeTest {
     tree.simulation.getHandlerErrors().removeIf(FormatException.class::isInstance);
     tree.assertPromisesHold();
     assertEquals(0, honest.countLateAfter(200));
+  }
+
+  /** Returns the true time at which batch 201 is first acknowledged or readable. */
+  private long releaseBatchAcrossJump(long jumpNs) {
+    raw.openFeed(relayPorts.getFirmPort(0));
+    tree.commitBatch(tree.proposeBatch());
+    tree.simulation.runFor(2 * PATH_DELAY_NS);
+    tree.marketClock.advanceTo(tree.getMarketTimeNs() + jumpNs);
+
+    tree.simulation.runUntil(() -> tree.leader.getReleasedBatchNumber() == 201, SECOND_NS);
+    long acknowledgementTimeNs = tree.getMarketTimeNs();
+    tree.simulation.runFor(10 * MILLISECOND_NS);
+
+    return Math.min(acknowledgementTimeNs, raw.keyTimesNs.get(201L)) - jumpNs;
   }
 }

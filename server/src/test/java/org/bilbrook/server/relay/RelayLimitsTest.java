@@ -16,6 +16,8 @@ import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.limits.ConnectionBudget;
 import org.bilbrook.server.relay.RawParticipant.Link;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
+import org.bilbrook.transport.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +97,32 @@ class RelayLimitsTest {
     assertTrue(openCount >= 3 && openCount <= 4, openCount + " sessions are open");
     tree.assertPromisesHold();
     assertEquals(0, tree.participants.getFirst().countLateAfter(0));
+  }
+
+  /** One of 32 workers may hold 8 MiB. Each of its 48 readers stalls within a batch of 132 kB. */
+  @Test
+  @ExpectedFailure("journal/bugs/large-batches-exhaust-relay-heap.md")
+  void limitsHeapOfStalledLiveReaders() throws IOException {
+    tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 32));
+    tree.simulation.setSocketBufferLength(64 << 10);
+    tree.runBatches(1);
+    for (int count = 0; count < 48; count++) {
+      Link control = logOn(createParticipant());
+      createParticipant()
+          .connect(control.dataPort)
+          .attach(control.ticket)
+          .connection
+          .setReadEnabled(false);
+      control.subscribe(1);
+    }
+    tree.payloadLength = 33_000;
+    tree.runBatches(1);
+    tree.simulation.runFor(200 * MILLISECOND_NS);
+
+    var network =
+        (SimulatedNetwork) tree.firstWorkerByRelay.get("relay-1").getContext().node.network();
+    long capacity = network.getSendQueueCapacity();
+    assertTrue(capacity <= 8 << 20, "the worker's send queues occupy " + capacity + " bytes");
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.bilbrook.client.Credentials;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +80,17 @@ class SustainedReleaseTest {
 
     LongStream.rangeClosed(1, 300).forEach(this::assertDeliveredTogether);
     tree.assertPromisesHold();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/distant-firms-are-later.md")
+  void firmBeyondMedianDelayIsNotLaterWithoutPin() {
+    delayFirstParticipant(DISTANT_DELAY_NS);
+    tree.addLiveParticipants(3);
+    tree.runBatches(100);
+    tree.awaitLive();
+
+    assertDeliveredTogether(100);
   }
 
   /** A limit in principle: a near firm that delays its packets looks the same. */

@@ -1,0 +1,13 @@
+# Open: a rolling restart refuses punctual orders as `OVERLOADED`
+
+Found by an independent model tester of the clients' record, on real processes of 0.4.0.
+
+**Symptom.** Eight firms send a steady 12.8 MB/s while the two ingresses restart in turn, as the manual describes. In 9 of the 15 restarts that followed another, 592 to 3,224 orders were refused within 1 s of the SIGTERM.
+None were in six restarts that first waited for the gateways to return to the restarted ingress, nor in six at 1,400 small orders a second.
+
+**Cause.** A restarted ingress is ready before it has carried an order, since gateways return only after 3 s. The peak rate of its `OverloadDetector` is then 0, so all the moved load counts as excess, and a backlog of 100 ms starts an overload.
+The detector assumes that moved gateways only double the demand. The cold JVM probably causes that backlog; the real runs did not separate the two.
+
+**Fix.** None was attempted.
+
+**Test.** `OpenOverloadBugsTest.workerWithoutEarlierLoadAcceptsMovedGateways`, an expected failure, in which 1,220 orders are refused. Its control has the same backlog at a worker that has carried half of the load, and refuses none.
