@@ -7,7 +7,7 @@ Found by an independent model reviewer of the checker.
 | Run | Cause | Test |
 |---|---|---|
 | A right clock is flagged seconds before its scheduled degradation | A clock event exempts its gateway from `false_flag`, both checks of bounds and most checks of refusals for the whole run | `reportsFlagLongBeforeGatewaysClockEvent` |
-| One participant is first in every batch | Only the system simulation checks `first_delivery` | `reportsParticipantThatIsAlwaysFirstWithoutExactChecks` |
+| One participant is first in every batch | Only `acceptance` and the system simulation check `first_delivery` | `reportsParticipantThatIsAlwaysFirstWithoutExactChecks` |
 | One gateway wins every race | Win ratios are reported, but have no limit | `runInWhichOneGatewayWinsEveryRaceDoesNotPass` |
 
 **Fix.** None was attempted.
