@@ -6,6 +6,9 @@ Seen once by an independent model tester: an ingress was paused for 2.1 s during
 
 **Fix.** After a stall of four windows, a worker refuses a session's orders from that stall as `OVERLOADED`, until the session is punctual again. They also no longer count as evidence of backdating.
 
+**The first fix missed reconnections.** A second model tester paused the only ingress while the replicas were paused. The clients logged on again, and about 21,000 orders still got `WINDOW_CLOSED`, because only the leader
+told a new session about a stall. A logon within a second of the stall's end now gets it from the worker.
+
 **Still refused.** The worker could wait for the backlog, but a firm could then fill its buffer on purpose and backdate across the whole stall, with what it learns after it. With a leader, the gateway is handed over instead.
 
 **Test.** `PausedWorkerTest`.

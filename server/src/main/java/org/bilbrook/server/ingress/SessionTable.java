@@ -246,6 +246,9 @@ final class SessionTable {
           config.marketClock().toMarketTimeNs(nowNs) + LOOPING_CREDIT_DELAY_NS;
     }
     awaitFirstFrame(session, nowNs);
+    // A leader that was stalled itself has not seen this worker's stall.
+    session.window.workerStallStartNs =
+        closer.findStallStartNs(config.marketClock().toMarketTimeNs(session.connectTimeNs));
     // The status goes first, so that the first frame has a timestamp to echo.
     replies.sendReply(session, nowNs);
     replies.sendLogonAccepted(session, leader.getEpoch());

@@ -30,6 +30,9 @@ final class SlotCloser {
   /** A shorter stall of this worker fills no gateway's socket buffer. */
   private static final int MIN_BLOCKING_STALL_IN_WINDOWS = 4;
 
+  /** A client that gave up a connection in a stall logs on again within this time of its end. */
+  private static final long MAX_RECONNECT_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
   /** Fewer firms cannot lengthen the frame interval of the others by being late. */
   private static final int MIN_CONGESTED_FIRM_COUNT = 4;
 
@@ -56,6 +59,8 @@ final class SlotCloser {
   private long cutOffThroughNs;
   private long scanNumber;
   private long previousDrainTimeNs;
+  private long stallStartNs;
+  private long stallEndNs;
   private long graceEndNs;
   private long cutOffEndNs;
   private long nextCutOffNs;
@@ -98,6 +103,14 @@ final class SlotCloser {
   /** Returns whether the worker holds its slots because it has lost all its gateways. */
   boolean isCutOff() {
     return isCutOff;
+  }
+
+  /**
+   * Returns the start of a stall of this worker that can have caused a reconnection at {@code
+   * logonTimeNs}, or {@link Long#MAX_VALUE}.
+   */
+  long findStallStartNs(long logonTimeNs) {
+    return logonTimeNs - stallEndNs < MAX_RECONNECT_DELAY_NS ? stallStartNs : Long.MAX_VALUE;
   }
 
   /** Returns the time since the last call during which several firms were late together. */
@@ -167,7 +180,8 @@ final class SlotCloser {
     holdingGatewayId = FragmentWriter.NO_GATEWAY_ID;
     maxScanGapNs = Math.max(maxScanGapNs, nowNs - previousScanTimeNs);
     if (nowNs - previousScanTimeNs > MIN_BLOCKING_STALL_IN_WINDOWS * maxWindowNs) {
-      recordWorkerStall(previousScanTimeNs);
+      // The orders of the last window before the stall may not have been sent or read yet.
+      recordWorkerStall(previousScanTimeNs - maxWindowNs, nowNs);
     }
     previousScanTimeNs = nowNs;
     boolean isInGrace = drainTimeNs < graceEndNs;
@@ -221,7 +235,13 @@ final class SlotCloser {
     return true;
   }
 
-  private void recordWorkerStall(long startNs) {
+  /** {@code startNs} is negative in the first scan, which follows no stall. */
+  private void recordWorkerStall(long startNs, long endNs) {
+    if (startNs < 0) {
+      return;
+    }
+    stallStartNs = Math.min(startNs, findStallStartNs(startNs));
+    stallEndNs = endNs;
     for (int index = 0; index < windows.size(); index++) {
       GatewayWindow window = windows.get(index);
       window.workerStallStartNs = Math.min(window.workerStallStartNs, startNs);

@@ -4,8 +4,10 @@ import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -39,5 +41,31 @@ class PausedWorkerTest {
     long backdatedSequence = heavy.submitOrder(-1200 * MILLISECOND_NS);
     fixture.drainAndVerify();
     assertEquals(RefusalReason.WINDOW_CLOSED, heavy.refusals.get(backdatedSequence));
+  }
+
+  /** The paused leader observes no stall, and the gateway has no other ingress. */
+  @ParameterizedTest
+  @CsvSource({"10, 500, 100", "300, 2000, 500"})
+  void refusesNoPunctualOrderAsLateAfterReconnection(int beforeMs, int pauseMs, int afterMs) {
+    var market = new OrderEntryFixture(1);
+    market.startTrading(1, 1000);
+    SimulatedGateway gateway = market.gateways.getFirst();
+    market.leader.pause();
+    market.runMilliseconds(beforeMs);
+    market.workerNetworks[0].setPaused(true);
+    market.runMilliseconds(pauseMs);
+    market.workerNetworks[0].setPaused(false);
+    market.runMilliseconds(afterMs);
+    market.leader.resume();
+    market.runMilliseconds(4000);
+    assertEquals(Set.of(RefusalReason.OVERLOADED), gateway.getRefusalReasons());
+
+    gateway.refusals.clear();
+    gateway.network.setPaused(true);
+    market.simulation.resetConnections("gateway0");
+    market.runMilliseconds(100);
+    gateway.network.setPaused(false);
+    market.runMilliseconds(1000);
+    assertEquals(Set.of(RefusalReason.WINDOW_CLOSED), gateway.getRefusalReasons());
   }
 }
