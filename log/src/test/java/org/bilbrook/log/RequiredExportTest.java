@@ -4,10 +4,12 @@ import static org.bilbrook.log.SimulatedLogCluster.SEGMENT_LENGTH;
 import static org.bilbrook.log.SimulatedLogCluster.toNanos;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
+import org.bilbrook.log.consensus.Consensus;
 import org.bilbrook.log.storage.ConfigurationCodec;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.SegmentReader;
@@ -139,6 +141,54 @@ class RequiredExportTest {
     cluster.runUntil(() -> holder.getDisk().hasFile(name + Snapshot.UNVERIFIED_SUFFIX));
 
     assertExportContinuesEveryLog();
+  }
+
+  @Test
+  void unverifiedSegmentBelowLostOneDelaysNothing() {
+    startCluster(createSizeLimit(20), 3);
+    cluster.awaitCommits(100);
+    SimulatedReplica holder = cluster.replicas.getLast();
+    holder.crash();
+    long number = findLastSegmentNumber(holder);
+    cluster.awaitCommits(150);
+    for (SimulatedReplica replica : cluster.replicas.subList(0, 2)) {
+      replica.getDisk().flipBit(LogFiles.getSegmentName(number), 200);
+      replica.getDisk().flipBit(LogFiles.getSegmentName(number + 2), 200);
+    }
+    cluster.awaitCommits(1000);
+
+    cluster.startReplica(holder);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(30_000);
+
+    RetentionState state = cluster.findLeader().getProbe().getConfiguration().retention();
+    assertEquals(number + 2, state.lostNumber());
+    assertTrue(export.hasFile(LogFiles.getSegmentName(number + 10)));
+  }
+
+  @Test
+  void operatorCannotAcceptLossThatBackfillHasNotReached() {
+    startCluster(new LogSettings(200, 1000, 0, 0, 0, "", 10 * SEGMENT_LENGTH), 0);
+    cluster.awaitCommits(100);
+    SimulatedReplica holder = cluster.replicas.getLast();
+    holder.crash();
+    long number = findLastSegmentNumber(holder);
+    String name = LogFiles.getSegmentName(number);
+    cluster.awaitCommits(1000);
+    holder.getDisk().replaceFile(name, exporter.getDisk().readAll(name));
+    cluster.replicas.subList(0, 2).forEach(replica -> replica.getDisk().deleteFile(name));
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(5000);
+    cluster.startReplica(holder);
+    cluster.runForMs(2000);
+    assertEquals(number, exporter.getLog().getRetentionReport().unavailableNumber());
+
+    Consensus leader = cluster.findLeader().getLog().getConsensus();
+    var error = assertThrows(IllegalArgumentException.class, () -> leader.pollLoss(number));
+
+    assertTrue(error.getMessage().startsWith(holder.getName()), error.getMessage());
+    cluster.setProposalIntervalMs(4);
+    cluster.verifyCompleteHistory();
   }
 
   @Test

@@ -70,6 +70,13 @@ record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
       throw new IllegalArgumentException(
           "no replica reports " + LogFiles.getSegmentName(segmentNumber) + " as unavailable");
     }
+    for (ReplicaReport report : reports) {
+      if (report.storage().retention().isApproachingSegment(segmentNumber)) {
+        throw new IllegalArgumentException(
+            "%s may have %s; repeat the command once its backfill has reached that segment"
+                .formatted(report.name(), LogFiles.getSegmentName(segmentNumber)));
+      }
+    }
   }
 
   /** Returns the number below which a majority finds the segments expired. */

@@ -236,7 +236,9 @@ public final class History implements SegmentReader.Range {
     while (damagedNumbers.contains(intactNumber)) {
       intactNumber++;
     }
-    Long unverifiedNumber = unverifiedNumbers.ceiling(firstNumber);
+    long blockingNumber = unavailableNumber == selectSegmentToFetch() ? unavailableNumber : -1;
+    // The backfill can verify no file below a segment that no replica has.
+    Long unverifiedNumber = unverifiedNumbers.ceiling(Math.max(firstNumber, blockingNumber));
     if (unverifiedNumber != null && unverifiedNumber < firstCompleteNumber) {
       intactNumber = Math.min(intactNumber, unverifiedNumber);
     }
@@ -248,7 +250,7 @@ public final class History implements SegmentReader.Range {
         firstCompleteNumber,
         intactNumber,
         Objects.requireNonNullElse(damagedNumbers.ceiling(firstNumber), -1L),
-        unavailableNumber == selectSegmentToFetch() ? unavailableNumber : -1);
+        blockingNumber);
   }
 
   /** Returns the checksum that ends a segment; empty, with the damage reported, if unknown. */

@@ -27,6 +27,15 @@ public record RetentionReport(
     long unavailableNumber) {
   public static final long NO_EXPORT = -1;
 
+  /**
+   * Returns whether the backfill has yet to try the local copy of {@code segmentNumber}, if any.
+   */
+  public boolean isApproachingSegment(long segmentNumber) {
+    return releasedNumber <= segmentNumber
+        && firstCompleteNumber > segmentNumber
+        && unavailableNumber < segmentNumber;
+  }
+
   /** Before the directory is listed. It claims every segment, so it permits no decision. */
   public static RetentionReport createUnlisted(boolean hasExport) {
     return new RetentionReport(0, hasExport ? 0 : NO_EXPORT, 0, 0, 0, 0, -1, -1);

@@ -172,7 +172,7 @@ final class OscillatorTracker {
     }
     // The minima are half a block old on average, and the filter must not see its own rate.
     double measuredNs = symmetricNs - getRate() * BLOCK_NS / 2;
-    filter.addOffset(measuredNs, elapsedNs, noiseNs, isNewPath ? pathChangeNs : 0, stepNs);
+    filter.addOffset(measuredNs, elapsedNs, noiseNs, stepNs + (isNewPath ? pathChangeNs : 0));
     stepNs = 0;
 
     blockCount++;

@@ -19,12 +19,6 @@ final class RateFilter {
   /** A jump on an unchanged path may be due to a wrong rate, whose variance grows by this. */
   private static final double JUMP_RATE_VARIANCE = 2e-6 * 2e-6;
 
-  /** This many consecutive jumps in one direction on an unchanged path are a change of the rate. */
-  private static final int RATE_CHANGE_JUMP_COUNT = 3;
-
-  private int jumpRunLength;
-  private double lastJumpNs;
-  private double sinceJumpNs;
   private double offsetNs;
   private double rate;
   private double offsetVariance;
@@ -36,24 +30,17 @@ final class RateFilter {
    *
    * @param noiseNs the measurement's standard deviation
    * @param pathChangeNs how far a change of the path may have moved the measurement
-   * @param stepNs how far causality has proven the offset to have moved
    */
-  void addOffset(
-      double measuredNs, double elapsedNs, double noiseNs, double pathChangeNs, double stepNs) {
+  void addOffset(double measuredNs, double elapsedNs, double noiseNs, double pathChangeNs) {
     offsetNs += rate * elapsedNs;
-    offsetVariance += elapsedNs * (2 * covariance + elapsedNs * rateVariance);
+    offsetVariance +=
+        elapsedNs * (2 * covariance + elapsedNs * rateVariance) + pathChangeNs * pathChangeNs;
     covariance += elapsedNs * rateVariance;
     rateVariance += elapsedNs * RATE_VARIANCE_PER_NS;
 
     double residualNs = measuredNs - offsetNs;
-    sinceJumpNs += elapsedNs;
-    if (pathChangeNs > 0) {
-      jumpRunLength = 0;
-    } else if (isJump(residualNs, noiseNs)) {
-      recordJump(residualNs);
-    }
-    offsetVariance += (stepNs + pathChangeNs) * (stepNs + pathChangeNs);
-    if (isJump(residualNs, noiseNs)) {
+    if (Math.abs(residualNs)
+        > JUMP_DEVIATION_COUNT * Math.sqrt(offsetVariance + noiseNs * noiseNs)) {
       offsetVariance += residualNs * residualNs;
       rateVariance += JUMP_RATE_VARIANCE;
     }
@@ -64,23 +51,6 @@ final class RateFilter {
     rateVariance -= covariance * covariance / residualVariance;
     offsetVariance *= retainedShare;
     covariance *= retainedShare;
-  }
-
-  private boolean isJump(double residualNs, double noiseNs) {
-    return Math.abs(residualNs)
-        > JUMP_DEVIATION_COUNT * Math.sqrt(offsetVariance + noiseNs * noiseNs);
-  }
-
-  /** Allows for the rate that would explain a run of similar jumps, as after a live migration. */
-  private void recordJump(double jumpNs) {
-    double ratio = jumpNs / lastJumpNs;
-    jumpRunLength = ratio > 0.25 && ratio < 4 ? jumpRunLength + 1 : 1;
-    if (jumpRunLength >= RATE_CHANGE_JUMP_COUNT) {
-      double rateError = jumpNs / sinceJumpNs;
-      rateVariance += rateError * rateError;
-    }
-    lastJumpNs = jumpNs;
-    sinceJumpNs = 0;
   }
 
   /** Returns how fast the offset grows, in nanoseconds per nanosecond. */

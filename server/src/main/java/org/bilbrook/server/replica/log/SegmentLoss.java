@@ -31,6 +31,12 @@ public final class SegmentLoss {
       return "No replica reports a segment as unavailable.";
     }
     String name = LogFiles.getSegmentName(number);
+    for (Map.Entry<String, RetentionReport> entry : reports.entrySet()) {
+      if (entry.getValue().isApproachingSegment(number)) {
+        return "%s is unavailable, but %s may have it. Repeat the command once its backfill has reached that segment."
+            .formatted(name, entry.getKey());
+      }
+    }
     return ("No replica has an undamaged copy of %s. If a backup or an export has it, copy it into"
             + " a replica's log instead.%n%sNothing was changed. To start the history after it,"
             + " run 'bilbrook log accept-loss %s'.")
