@@ -41,6 +41,7 @@ final class OscillatorTracker {
   private static final double MAX_UNTRACKED_RATE = 1e-6;
 
   private final RateFilter filter = new RateFilter();
+  private final RateChangeDetector rateChanges = new RateChangeDetector();
   private final long localOriginNs;
   private final long remoteOriginNs;
 
@@ -172,6 +173,8 @@ final class OscillatorTracker {
     }
     // The minima are half a block old on average, and the filter must not see its own rate.
     double measuredNs = symmetricNs - getRate() * BLOCK_NS / 2;
+    filter.widenRate(
+        rateChanges.addOffset(measuredNs, elapsedNs, getRate(), halfRoundTripNs, noiseNs));
     filter.addOffset(measuredNs, elapsedNs, noiseNs, stepNs + (isNewPath ? pathChangeNs : 0));
     stepNs = 0;
 

@@ -53,6 +53,11 @@ final class RateFilter {
     covariance *= retainedShare;
   }
 
+  /** Allows for a change of the rate by {@code rateError}, which the next offsets then measure. */
+  void widenRate(double rateError) {
+    rateVariance += rateError * rateError;
+  }
+
   /** Returns how fast the offset grows, in nanoseconds per nanosecond. */
   double getRate() {
     return rate;

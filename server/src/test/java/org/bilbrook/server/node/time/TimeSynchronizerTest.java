@@ -734,6 +734,26 @@ class TimeSynchronizerTest {
     assertTrue(observer.clock.getBoundNs() < 2 * initialBoundNs, "boundNs");
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {200, -100})
+  void changeOfReferenceOscillatorIsOutvotedOnUnsteadyLinks(double changePpm) {
+    startNodes();
+    Node observer = nodes.get(3);
+    long initialErrorNs = 0;
+    for (int step = 0; step < 320; step++) {
+      simulation.setDelay(
+          100_000 + simulation.getRandom().nextInt(step % 4 == 0 ? 80_000 : 10_000), 100_000);
+      simulation.runFor(100 * MILLISECOND_NS);
+      if (step == 120) {
+        initialErrorNs = observer.getErrorNs();
+        nodes.getFirst().rateError += changePpm * 1e-6;
+        nodes.getFirst().originNs -= (long) (simulation.getTimeNs() * changePpm * 1e-6);
+      }
+    }
+
+    assertEquals(0, (double) (observer.getErrorNs() - initialErrorNs), 600_000);
+  }
+
   @Test
   void replicasWithDifferentPeersDoNotAllDeferStartToAnother() {
     long[] boundsNs = {400_000, 300_000, 100_000};
