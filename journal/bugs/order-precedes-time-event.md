@@ -15,6 +15,9 @@ Fixed. Independent model testers of the clocks and of clients' records found bot
 | **Hold the time at the last event** | Chosen |
 | Hold it however far ahead it is | Rejected. Clocks that were a year ahead for a second would end the events for a year. A resumption of trading discards a lead of over a day |
 
+**A regression, found by the fix's model tester.** Clocks that were an hour ahead for 2 s then stopped the events, and froze the audit times, for an hour. A leader now follows a forward step of over 1 s only after 30 s.
+Clocks that are ahead for longer still have that effect: the events that they caused are public, and any earlier time would contradict them.
+
 **Cost.** Events trail by the largest penalty. For as long as a backward step lasts, `orders` shows about one UTC time for all new rows.
 
-**Test.** `MarketEventTest`: `penalizedOrderPrecedesNoTimeEvent` and `backwardStepOfUtcRewindsNoTime`.
+**Test.** `MarketEventTest`: `penalizedOrderPrecedesNoTimeEvent`, `backwardStepOfUtcRewindsNoTime` and `timeEventsContinueAfterRepairOfStep`.

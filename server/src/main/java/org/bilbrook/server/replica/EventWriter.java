@@ -12,13 +12,13 @@ final class EventWriter implements OrderMerger.EventSource {
   private final ReplicatedState state;
   private final AnnouncedState announced;
   private final HaltSwitch halt;
-  private final MarketClock clock;
+  private final UtcOffsetFilter utcOffsets;
   private boolean isLogConfirmed;
 
   EventWriter(ReplicatedState state, HaltSwitch halt, MarketClock clock) {
     this.state = state;
     this.halt = halt;
-    this.clock = clock;
+    utcOffsets = new UtcOffsetFilter(clock);
     announced = state.getAnnouncedState().copyState();
   }
 
@@ -37,7 +37,7 @@ final class EventWriter implements OrderMerger.EventSource {
    * the hosts' clocks, those times stay at the last {@code time} event until UTC has caught up.
    */
   long selectUtcOffsetNs(long minTimeNs) {
-    return Math.max(clock.getUtcOffsetNs(), announced.getLastTimeNs() - minTimeNs);
+    return Math.max(utcOffsets.pollOffsetNs(), announced.getLastTimeNs() - minTimeNs);
   }
 
   @Override
@@ -48,6 +48,6 @@ final class EventWriter implements OrderMerger.EventSource {
       return 0;
     }
     return announced.writeChanges(
-        buffer, minTimeNs + clock.getUtcOffsetNs(), cause != null && !hasOrders);
+        buffer, minTimeNs + utcOffsets.pollOffsetNs(), cause != null && !hasOrders);
   }
 }

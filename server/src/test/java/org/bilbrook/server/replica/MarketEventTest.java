@@ -63,6 +63,33 @@ class MarketEventTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {3_600_000, -3_600_000})
+  void timeEventsContinueAfterRepairOfStep(long stepMs) {
+    startTrading();
+    tradeForMs(600);
+    fixture.utcOffsetNs = stepMs * MILLISECOND_NS;
+    tradeForMs(2000);
+    fixture.utcOffsetNs = 0;
+    int eventCount = checkTimeEvents();
+
+    tradeForMs(1600);
+
+    assertTrue(checkTimeEvents() >= eventCount + 3);
+    assertEquals(0, readEntries().getLast().getUtcOffsetNs());
+  }
+
+  @Test
+  void followsForwardStepThatLasts() {
+    source.reportObservedCommit(1, 0);
+    fixture.runMilliseconds(600);
+
+    fixture.utcOffsetNs = 3_600_000 * MILLISECOND_NS;
+    fixture.runMilliseconds(31_000);
+
+    assertEquals(fixture.utcOffsetNs, readEntries().getLast().getUtcOffsetNs());
+  }
+
+  @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
   void announcesChangesThatAreUndoneWithoutIngress(boolean isLeaderReplaced, boolean hasSnapshot) {
     changeFirm(FIRM);
