@@ -3,10 +3,13 @@ package org.bilbrook.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.bilbrook.audit.DeliverySummary;
 import org.bilbrook.audit.HistorySearch;
@@ -46,6 +49,7 @@ final class DeliveriesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    checkDirectoriesDiffer();
     var output = new PrintWriter(System.out, false, StandardCharsets.UTF_8);
     if (isSummary) {
       printSummary(output);
@@ -57,6 +61,16 @@ final class DeliveriesCommand implements Callable<Integer> {
     }
     checkGaps();
     return 0;
+  }
+
+  /** A directory that is named twice would count twice. */
+  private void checkDirectoriesDiffer() throws IOException {
+    Set<Path> realPaths = new HashSet<>();
+    for (Path directory : dataDirectories) {
+      if (Files.exists(directory) && !realPaths.add(directory.toRealPath())) {
+        throw new IllegalArgumentException("the directory " + directory + " is named twice");
+      }
+    }
   }
 
   private void checkGaps() throws IOException {

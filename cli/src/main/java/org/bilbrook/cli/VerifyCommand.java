@@ -58,7 +58,8 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Option(
       names = "--signers",
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       paramLabel = "NODE",
       description =
           "The replicas that may sign a recording; default: any whose certificate has the role"

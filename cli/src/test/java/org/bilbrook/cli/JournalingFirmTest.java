@@ -47,7 +47,9 @@ class JournalingFirmTest {
               "acme", Set.of(FirmRole.GATEWAY, FirmRole.PARTICIPANT), 1, Firm.NO_RATE_LIMIT);
       Credentials credentials = cluster.addFirms(List.of(firm)).getFirst();
       Path ordersFile =
-          Files.write(directory.resolve("orders"), createOrders(KILLED_RUN_ORDER_COUNT));
+          Files.writeString(
+              directory.resolve("orders"),
+              "\uFEFF" + String.join("\n", createOrders(KILLED_RUN_ORDER_COUNT)));
       Path journal = directory.resolve("journal");
       Path outputFile = directory.resolve("output");
       ProcessBuilder builder =

@@ -133,8 +133,7 @@ class SignedRecordingTest {
     Path recording = Path.of("../server/src/test/stored/0.4.0/feed.recording");
 
     assertOutput(2, "state no role", "verify", recording);
-    assertOutput(
-        0, "No difference", "verify", recording, "--signers=replica-1,replica-2,replica-3");
+    assertOutput(0, "No difference", "verify", recording, "--signers=replica-2, replica-1");
   }
 
   @Test

@@ -29,6 +29,11 @@ class TextArgumentTest {
         List.of("5\"", "a b", "7\"", "C"), TailCommand.splitTopics(List.of("5\",a b,7\",", "C")));
   }
 
+  @Test
+  void refusesDirectoryThatIsNamedTwice() {
+    assertRefused("is named twice", "deliveries", "--summary", "src", "./src/");
+  }
+
   private static void assertRefused(String expectedMessage, Object... arguments) {
     CommandResult result = runCommand(arguments);
     assertEquals(2, result.exitStatus());

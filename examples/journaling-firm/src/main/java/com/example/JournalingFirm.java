@@ -26,7 +26,9 @@ public final class JournalingFirm {
       System.exit(2);
     }
     Credentials credentials = Credentials.load(Path.of(arguments[0]));
-    List<String> orders = Files.readAllLines(Path.of(arguments[1]));
+    // A byte-order mark is no part of the first order.
+    List<String> orders =
+        Files.readString(Path.of(arguments[1])).replaceFirst("^\uFEFF", "").lines().toList();
     try (var journal = new OrderJournal(Path.of(arguments[2]));
         var client = GatewayClient.connect(credentials, journal)) {
       journal.checkEpoch(client.getEpoch());

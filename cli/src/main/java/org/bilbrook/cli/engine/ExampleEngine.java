@@ -98,6 +98,10 @@ public final class ExampleEngine implements FeedListener {
 
   @Override
   public synchronized void onBatch(Delivery delivery) {
+    if (delivery.isResultsOnly()) {
+      throw new IllegalStateException(
+          "the feed has no orders; the firm needs the role participant");
+    }
     BatchView batch = delivery.getBatch();
     delivery.getEvents().forEach(market::applyEvent);
     int payloadOffset = batch.getFirstPayloadOffset();

@@ -52,6 +52,12 @@ class ExampleEngineTest {
                           Firm.NO_RATE_LIMIT)))
               .getFirst();
       assertThrows(GatewayException.class, () -> ExampleEngine.runEngine(reader, Map.of()));
+      var resultsSpec =
+          new FirmSpec(
+              "results", Set.of(FirmRole.PUBLISHER, FirmRole.RESULTS), 1, Firm.NO_RATE_LIMIT);
+      String roleError =
+          ExampleEngine.runEngine(cluster.addFirms(List.of(resultsSpec)).getFirst(), Map.of());
+      assertTrue(roleError.contains("needs the role participant"), roleError);
       cluster.getNode("ingress-1").kill();
       GatewaySettings shortSettings = settings.withLogonTimeout(Duration.ofSeconds(1));
       var engine =
