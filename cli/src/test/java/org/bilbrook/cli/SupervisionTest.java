@@ -206,7 +206,9 @@ class SupervisionTest {
     return runSuccessfully(arguments)
         .lines()
         .skip(1)
-        .filter(line -> !line.startsWith("No replica runs on ")) // From standard error.
+        // From standard error.
+        .filter(line -> !line.startsWith("No replica runs on "))
+        .filter(line -> !line.contains(" lacks the outcomes before "))
         .map(line -> line.split(",", -1))
         .toList();
   }
