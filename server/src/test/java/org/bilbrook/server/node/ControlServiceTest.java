@@ -47,6 +47,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.EventLoop;
@@ -81,7 +82,12 @@ class ControlServiceTest {
   void startNodes() throws IOException {
     cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
     store.isLeader = true;
-    ControlService.start(createRuntime("replica-2"), store);
+    NodeRuntime leader = createRuntime("replica-2");
+    // A leader's sequencer logs the first topology, and the ingress takes its epoch from that.
+    leader
+        .getTopology()
+        .adoptTopology(store.history.epoch(), Topology.fromCluster(cluster).withVersion(1));
+    ControlService.start(leader, store);
     ingress = createRuntime("ingress-1");
     ControlService.start(ingress, null);
     client = AdminClient.open(cluster);
