@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.log.storage.LogFiles;
@@ -77,6 +78,28 @@ class LoggedRetentionTest {
     cluster.runForMs(500);
     follower.setHungAgentName("");
     cluster.runForMs(3000);
+
+    assertNull(follower.getFailure());
+    assertTrue(cluster.getStatus(follower).restored());
+  }
+
+  /** Its ages advance only while it runs, so it must not exit before they exceed its limit. */
+  @Test
+  void followerWithFullDiskRunsUntilReleasedSegmentsExceedItsAgeLimit() {
+    var settings = new LogSettings(200, 1000, 0, TimeUnit.SECONDS.toNanos(20), 0, "", 1 << 20);
+    var cluster = new SimulatedLogCluster(1, 3, settings);
+    cluster.replicas.forEach(cluster::startReplica);
+    cluster.awaitCommits(300);
+    SimulatedReplica follower = cluster.listFollowers().getFirst();
+    follower.crash();
+    follower.getDisk().setCapacityBytes(0);
+    follower.getDisk().setCapacityBytes(-follower.getDisk().getFreeBytes());
+    cluster.awaitCommits(300);
+    cluster.setProposalIntervalMs(0);
+    cluster.runForMs(25_000);
+
+    cluster.startReplica(follower);
+    cluster.runForMs(25_000);
 
     assertNull(follower.getFailure());
     assertTrue(cluster.getStatus(follower).restored());

@@ -5,9 +5,6 @@ package org.bilbrook.protocol;
  * which a node may write it. A reader accepts it at every level. See docs/reference/formats.md.
  */
 public enum FormatChange {
-  /** The log records which replicas export, so that retention waits for an absent one. */
-  LOGGED_EXPORT(2),
-
   /** A lease renewal needs its client's secret, which an ingress of 0.4.0 does not forward. */
   RENEWAL_SECRET(2);
 

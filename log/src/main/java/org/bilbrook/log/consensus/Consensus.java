@@ -388,13 +388,19 @@ public final class Consensus implements Agent {
     RetentionState committed = RetentionState.INITIAL;
     RetentionState proposed = committed;
     long expiredNumber = 0;
+    long loggedNumber = 0;
     if (context.state().getEpoch().isCommitted() && !isOtherEpochLeading()) {
       committed = context.getConfigurationAt(tail.getCommitPosition()).retention();
       RetentionPlanner planner = createRetentionPlanner();
       proposed = planner.selectState();
       expiredNumber = planner.findMajorityExpiredNumber();
+      loggedNumber = planner.findMaxLoggedNumber();
+      // A full disk cannot store the records with which the others have released more.
+      if (loggedNumber != Long.MAX_VALUE && loggedNumber > proposed.firstRetainedNumber()) {
+        proposed = proposed.releaseBelow(loggedNumber);
+      }
     }
-    storage.retention().setDecision(committed, proposed, expiredNumber);
+    storage.retention().setDecision(committed, proposed, expiredNumber, loggedNumber);
   }
 
   private RetentionPlanner createRetentionPlanner() {

@@ -91,6 +91,16 @@ record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
     return index < 0 ? 0 : numbers[index];
   }
 
+  /** Returns the highest release in any reported log, or the maximum without a majority. */
+  long findMaxLoggedNumber() {
+    return reports.size() < current.newVoters().quorumSize()
+        ? Long.MAX_VALUE
+        : reports.stream()
+            .mapToLong(report -> report.configuration().retention().firstRetainedNumber())
+            .max()
+            .orElse(0);
+  }
+
   /** A connected member's report replaces what the log knows of it. */
   private List<String> listNonExporterNames() {
     Stream<String> connectedNames =

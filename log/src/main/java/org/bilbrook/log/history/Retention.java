@@ -18,12 +18,13 @@ import org.slf4j.LoggerFactory;
 public final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
 
-  private record Decision(RetentionState committed, RetentionState proposed, long expiredNumber) {}
+  private record Decision(
+      RetentionState committed, RetentionState proposed, long expiredNumber, long loggedNumber) {}
 
   private final LogSettings settings;
   private final @Nullable SegmentExporter exporter;
   private volatile Decision decision =
-      new Decision(RetentionState.INITIAL, RetentionState.INITIAL, 0);
+      new Decision(RetentionState.INITIAL, RetentionState.INITIAL, 0, Long.MAX_VALUE);
   private volatile RetentionReport report;
   private volatile boolean isFreeingSpace;
   private @Nullable SegmentAges ages;
@@ -51,14 +52,18 @@ public final class Retention {
    * @param proposed what a leader would log next. It applies on a full disk, which can store no
    *     record until a segment is deleted
    * @param expiredNumber a majority finds the lower segments expired
+   * @param loggedNumber a replica has logged the release of the lower segments; {@link
+   *     Long#MAX_VALUE} until a majority has reported
    */
-  public void setDecision(RetentionState committed, RetentionState proposed, long expiredNumber) {
-    decision = new Decision(committed, proposed, expiredNumber);
+  public void setDecision(
+      RetentionState committed, RetentionState proposed, long expiredNumber, long loggedNumber) {
+    decision = new Decision(committed, proposed, expiredNumber, loggedNumber);
   }
 
   /**
-   * Returns whether the disk has been full since the start, and still has expired segments. The
-   * first write of a leader's records would end the process before those are deleted. Thread-safe.
+   * Returns whether the disk has been full since the start, and still has segments that are
+   * expired, or released and waiting for their age. The first write of a leader's records would end
+   * the process before those are deleted. Thread-safe.
    */
   public boolean isFreeingSpace() {
     return isFreeingSpace;
@@ -87,7 +92,9 @@ public final class Retention {
                 && isReleased
                 && oldestNumber < history.getFirstRetainedNumber()
                 && (settings.retentionAgeNs() > 0 || settings.retentionBytes() > 0));
-    isFreeingSpace = isFreeingSpace && isExpired && isDiskFull(context);
+    // Ages advance only while the process runs, so those of a replica that has exited are behind.
+    boolean isAging = settings.retentionAgeNs() > 0 && oldestNumber < decision.loggedNumber;
+    isFreeingSpace = isFreeingSpace && (isExpired || isAging) && isDiskFull(context);
     if (isExpired && isReleased && (exporter == null || isExported(oldestNumber))) {
       LOGGER.info("Retention deletes {}", LogFiles.getSegmentName(oldestNumber));
       history.removeOldestSegment();

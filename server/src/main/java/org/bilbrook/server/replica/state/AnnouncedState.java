@@ -61,9 +61,10 @@ public final class AnnouncedState {
       isRegistryAnnounced = false;
     }
     if (!newDecision.equals(decision)) {
+      boolean isResumption = decision.isHalted() && !newDecision.isHalted();
       decision = newDecision;
-      if (decision.isHalted() && !createQueuedState().isHalted) {
-        queueEvents(List.of(new MarketEvent(Kind.HALT, 0, 0, false)));
+      if (createQueuedState().isHalted ? isResumption : decision.isHalted()) {
+        queueEvents(List.of(new MarketEvent(isResumption ? Kind.RESUME : Kind.HALT, 0, 0, false)));
       }
     }
   }

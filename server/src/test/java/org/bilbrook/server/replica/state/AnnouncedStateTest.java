@@ -52,6 +52,23 @@ class AnnouncedStateTest {
     assertEquals(List.of("REINSTATE 3", "REINSTATE 4"), writeChanges(0, true, FIRM, 2));
   }
 
+  @Test
+  void announcesResumptionThatIsUndoneBeforeNextBatch() {
+    AnnouncedState announced = state.getAnnouncedState();
+    var registry = new FirmRegistry(1, List.of(FIRM));
+    announced.applyCommittedState(registry, new TradingDecision(0, true));
+    var buffer = new ExpandableArrayBuffer();
+    announced.writeChanges(buffer, 0, true);
+
+    announced.applyCommittedState(registry, new TradingDecision(0, false));
+    announced.applyCommittedState(registry, new TradingDecision(0, true));
+    int length = announced.writeChanges(buffer, 0, true);
+
+    assertEquals(
+        List.of(MarketEvent.Kind.RESUME, MarketEvent.Kind.HALT),
+        MarketEvent.decodeEvents(buffer, 0, length).stream().map(MarketEvent::kind).toList());
+  }
+
   private List<String> writeChanges(long utcMs, boolean isHalted, Firm firm, long version) {
     var buffer = new ExpandableArrayBuffer();
     AnnouncedState announced = state.getAnnouncedState();
