@@ -22,6 +22,8 @@ _IMPAIRED_PERIOD_NS = 30_000_000_000
 # Longer than an election, during which no server advances.
 _STALL_TIMEOUT_NS = 1_000_000_000
 _LOCAL_STALL_TIMEOUT_NS = 3_000_000_000
+# A leader that is silent for this long is replaced, so within one term the server is at fault.
+_CUT_OFF_TIMEOUT_NS = 3_000_000_000
 _TRANSIT_SAMPLE_COUNT = 6
 
 
@@ -220,6 +222,13 @@ class _Link:
             self._is_target_overdue = False
             self._target, self._target_time_ns = None if is_best else best, now_ns
         elif now_ns - self._target_time_ns > max_lag_ns:
+            self.mark_behind()
+        # A server that has long been cut off gets no such delay.
+        if (
+            now_ns - self._advance_time_ns > _CUT_OFF_TIMEOUT_NS
+            and (reported.epoch, reported.term) == (best.epoch, best.term)
+            and best.position_ns - reported.position_ns > max_lag_ns
+        ):
             self.mark_behind()
 
 

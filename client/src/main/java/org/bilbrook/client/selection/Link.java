@@ -23,6 +23,11 @@ final class Link {
   /** A local server that does not advance for this long is judged like any other. */
   private static final long LOCAL_STALL_TIMEOUT_NS = SECONDS.toNanos(3);
 
+  /**
+   * A leader that is silent for this long is replaced, so within one term the server is at fault.
+   */
+  private static final long CUT_OFF_TIMEOUT_NS = SECONDS.toNanos(3);
+
   private static final int TRANSIT_SAMPLE_COUNT = 6;
 
   final Host host;
@@ -138,7 +143,8 @@ final class Link {
 
   /**
    * Only a report that misses an earlier target by {@code maxLagNs} counts against the server, so
-   * neither a pause of the client nor different reporting intervals do.
+   * neither a pause of the client nor different reporting intervals do. A server that has long been
+   * cut off gets no such delay.
    *
    * @param best the latest position of any server, including {@code reported}
    */
@@ -165,6 +171,12 @@ final class Link {
       target = isBest ? null : best;
       targetTimeNs = nowNs;
     } else if (nowNs - targetTimeNs > maxLagNs) {
+      markBehind();
+    }
+    if (nowNs - advanceTimeNs > CUT_OFF_TIMEOUT_NS
+        && reported.epoch() == best.epoch()
+        && reported.term() == best.term()
+        && best.positionNs() - reported.positionNs() > maxLagNs) {
       markBehind();
     }
   }
