@@ -114,11 +114,13 @@ class HandoverLimitTest {
     fixture.runMilliseconds(20);
     var third = new RawGateway(fixture);
     third.sendMessage(RawGateway.createStandby(0));
-    // The rejection waits for a Logon, which may have a receipt, until the logon timeout.
-    fixture.runMilliseconds(5100);
+    fixture.runMilliseconds(5);
 
     assertEquals(DisconnectCode.UNAVAILABLE, first.disconnectCode);
     assertEquals(DisconnectCode.NOT_AUTHENTICATED, second.disconnectCode);
+
+    // The rejection waits for a Logon, which may have a receipt, until the logon timeout.
+    fixture.runMilliseconds(5095);
     assertEquals(DisconnectCode.NOT_AUTHENTICATED, third.disconnectCode);
   }
 

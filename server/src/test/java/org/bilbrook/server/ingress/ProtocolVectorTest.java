@@ -71,6 +71,33 @@ class ProtocolVectorTest {
         LeaseRenewal.computeRenewalDigest("t0", 258), LeaseRenewal.readSecretDigest(message, 0));
   }
 
+  /** The vector of release 0.4.0, whose block has 6 bytes. */
+  @Test
+  void decodesStandbyWithoutPublisherField() {
+    UnsafeBuffer message =
+        parseVector("18000000 0600 0300 0200 0300 0700 00 01 0300 0400 61636d65 0200 7430");
+
+    assertEquals(
+        new StandbyRequest(7, false, true, false, "acme", "t0"),
+        StandbyRequest.decode(message, 0, message.capacity()));
+  }
+
+  /** The vector of release 0.4.0, whose block has 50 bytes. */
+  @Test
+  void verifiesLeaseRenewalWithoutSecret() {
+    UnsafeBuffer message =
+        parseVector(
+            """
+            3a000000 3200 0500 0200 0300 0700 0201000000000000 0100000000000000
+            c1495b56fc3277e42b19a88e1f116a96b050bffd2b9a3745d55b3edd2bd71d01
+            """);
+    LeaseRenewal renewal = LeaseRenewal.decode(message, 0, message.capacity());
+
+    assertEquals(new LeaseRenewal(7, 258, 1), renewal);
+    assertTrue(renewal.verifyTag(message, 0, LeaseRenewal.hashToken("t0")));
+    assertEquals(0, LeaseRenewal.readSecretDigest(message, 0));
+  }
+
   @Test
   void decodesFrame() throws IOException {
     UnsafeBuffer message = readVector("Frame");
@@ -132,12 +159,16 @@ class ProtocolVectorTest {
     return extended;
   }
 
-  /** Returns the message after checking its length prefix. */
   private static UnsafeBuffer readVector(String name) throws IOException {
     String page = Files.readString(Path.of("../docs/reference/gateway-protocol.md"));
     Matcher matcher = Pattern.compile("```hex " + name + "\n([^`]*)").matcher(page);
     assertTrue(matcher.find());
-    var bytes = new UnsafeBuffer(HexFormat.of().parseHex(matcher.group(1).replaceAll("\\s", "")));
+    return parseVector(matcher.group(1));
+  }
+
+  /** Returns the message after checking its length prefix. */
+  private static UnsafeBuffer parseVector(String hexText) {
+    var bytes = new UnsafeBuffer(HexFormat.of().parseHex(hexText.replaceAll("\\s", "")));
     assertEquals(bytes.capacity() - Integer.BYTES, bytes.getInt(0));
     return new UnsafeBuffer(bytes, Integer.BYTES, bytes.getInt(0));
   }
