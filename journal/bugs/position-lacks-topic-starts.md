@@ -10,7 +10,7 @@ Only the client that had located the snapshots knew where each topic starts.
 
 ## Fix
 
-The position has the starts, as text, until the last is reached. The service cannot supply them again, because it keeps only each topic's latest snapshot.
+The position has the starts, as text, until the last is passed. The service cannot supply them again, because it keeps only each topic's latest snapshot.
 In Python they are a fifth item only while they matter: a fixed fifth field would break every program that stores four numbers, and an attribute beside the tuple would vanish in JSON.
 A change of epoch before the last start ends the feed, since the restore may have lost that snapshot.
 

@@ -17,7 +17,7 @@ class _BatchPosition(NamedTuple):
 class FeedPosition(_BatchPosition):
     """A point between two batches of one history. Save all its items to resume with `read_feed`.
 
-    It is a tuple of four integers. While a feed that started at snapshots has not reached all of
+    It is a tuple of four integers. While a feed that started at snapshots has not passed all of
     them, the text `topic_starts` is a fifth item.
     """
 
@@ -78,4 +78,4 @@ class TopicStarts:
 
     def get_pending_starts(self, next_sequence: int) -> str:
         """Returns the `topic_starts` of the position before `next_sequence`."""
-        return self._text if self._max_sequence > next_sequence else ""
+        return self._text if self._max_sequence >= next_sequence else ""

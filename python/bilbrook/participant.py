@@ -85,7 +85,8 @@ class _ResultView:
         if position.epoch != starts.epoch:
             raise HistoryChangedError(
                 f"the epoch changed from {starts.epoch} to {position.epoch}, as after a restore:"
-                f" a snapshot that was located after sequence number {first_sequence} may be lost"
+                f" a snapshot that was located at or after sequence number {first_sequence}"
+                " may be lost"
             )
         text = starts.get_pending_starts(position.next_sequence)
         return replace(delivery, position=position._replace(topic_starts=text))

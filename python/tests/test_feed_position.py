@@ -15,7 +15,7 @@ VECTORS = json.loads((Path(__file__).parents[2] / "protocol/vectors/topic-starts
 
 
 @pytest.mark.parametrize("vector", VECTORS["cases"], ids=str)
-def test_keeps_starts_until_last_is_reached(vector: dict[str, Any]) -> None:
+def test_keeps_starts_until_last_is_passed(vector: dict[str, Any]) -> None:
     starts = TopicStarts(vector["text"], vector["topics"], 1)
 
     expected = vector["text"] if vector["isPending"] else ""

@@ -89,6 +89,7 @@ final class FeedHistory {
   /** Returns whether a batch that was released before the start was located is undelivered. */
   boolean hasInitialBacklog() {
     // After a restore, that batch number may be far beyond the end of the log.
+    // A start that equals nextSequence is no backlog, since an empty topic starts at the live end.
     return (nextBatchNumber < locatedEndBatchNumber && epoch == locatedEpoch)
         || streams.hasStartAfter(nextSequence);
   }
@@ -114,11 +115,11 @@ final class FeedHistory {
               .formatted(
                   batch.getBatchNumber(), batch.getFirstSequence(), nextBatchNumber, nextSequence));
     }
-    if (streams.hasStartAfter(nextSequence) && sessionEpoch != streams.getStartsEpoch()) {
+    if (streams.hasPendingStart(nextSequence) && sessionEpoch != streams.getStartsEpoch()) {
       return createError(
           streams.getStartsEpoch(),
           sessionEpoch,
-          "a snapshot that was located after sequence number %d may be lost"
+          "a snapshot that was located at or after sequence number %d may be lost"
               .formatted(nextSequence));
     }
     if (hasPredecessor && batch.getPreviousHash() != hash) {

@@ -10,7 +10,7 @@ import java.util.Objects;
  * @param nextSequence the first sequence number after this point
  * @param epoch the epoch of the session that delivered the last batch
  * @param hash the running hash of the history before this point
- * @param topicStarts empty, unless the feed started at snapshots and has not reached all of them.
+ * @param topicStarts empty, unless the feed started at snapshots and has not passed all of them.
  *     Then it has the sequence number at which each topic starts, as in {@code Q48=7,Q49=12}
  */
 public record FeedPosition(

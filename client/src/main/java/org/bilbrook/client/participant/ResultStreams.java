@@ -113,9 +113,14 @@ final class ResultStreams {
     return maxStartSequence > sequence;
   }
 
+  /** Returns whether the record at a topic's start is undelivered, so a restore may lose it. */
+  boolean hasPendingStart(long nextSequence) {
+    return maxStartSequence >= nextSequence;
+  }
+
   /** Returns the {@link FeedPosition#topicStarts} of the position before {@code nextSequence}. */
   String getPendingStarts(long nextSequence) {
-    return hasStartAfter(nextSequence) ? encodedStarts : "";
+    return hasPendingStart(nextSequence) ? encodedStarts : "";
   }
 
   long getStartsEpoch() {

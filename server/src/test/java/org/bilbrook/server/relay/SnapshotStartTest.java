@@ -37,12 +37,12 @@ class SnapshotStartTest {
   private static final ParticipantSettings SETTINGS =
       ParticipantSettings.createDefault().withTopics(List.of("A", "B"));
 
+  private final UnsafeBuffer sequences = new UnsafeBuffer(new byte[2 * Long.BYTES]);
   private SimulatedTree tree;
 
   @BeforeEach
   void publishSnapshots(@TempDir Path directory) throws IOException {
     tree = new SimulatedTree(1, directory, LocalTopology.createDefault().withRelays(1, 1));
-    var sequences = new UnsafeBuffer(new byte[2 * Long.BYTES]);
     sequences.putLong(0, 1, ByteOrder.LITTLE_ENDIAN);
     sequences.putLong(Long.BYTES, START_OF_B, ByteOrder.LITTLE_ENDIAN);
     tree.distributors.forEach(
@@ -67,8 +67,8 @@ class SnapshotStartTest {
 
     Reader resumed = readFeed(SETTINGS.withStartPosition(positions.getFirst()));
 
-    assertEquals("A=1,B=" + START_OF_B, positions.get(7).topicStarts());
-    assertEquals("", positions.get(8).topicStarts());
+    assertEquals("A=1,B=" + START_OF_B, positions.get(8).topicStarts());
+    assertEquals("", positions.get(9).topicStarts());
     assertEquals(positions.subList(1, BATCH_COUNT), resumed.positions);
   }
 
@@ -82,6 +82,30 @@ class SnapshotStartTest {
         FeedException.Reason.HISTORY_CHANGED,
         readFeed(SETTINGS.withStartPosition(positions.getFirst())).error.getReason());
     assertNull(readFeed(SETTINGS.withStartPosition(positions.get(12))).error);
+  }
+
+  @Test
+  void reportsRestoreThatEndsDirectlyBeforeSnapshot() {
+    FeedPosition position = readFeed(SETTINGS.withStartAtLatestSnapshot()).positions.get(8);
+    assertEquals(START_OF_B, position.nextSequence());
+    tree.restoreLog(9);
+    tree.simulation.runFor(SECOND_NS);
+    tree.runBatches(2);
+
+    Reader resumed = readFeed(SETTINGS.withStartPosition(position));
+
+    assertEquals(List.of(), resumed.positions);
+    assertEquals(FeedException.Reason.HISTORY_CHANGED, resumed.error.getReason());
+  }
+
+  @Test
+  void isLiveWithEmptyTopicThatStartsAtLiveEnd() {
+    sequences.putLong(Long.BYTES, BATCH_COUNT * ORDERS_PER_BATCH + 1, ByteOrder.LITTLE_ENDIAN);
+
+    Reader reader = readFeed(SETTINGS.withStartAtLatestSnapshot());
+
+    assertEquals(List.of(BATCH_COUNT), reader.batchCountsAtLiveState);
+    assertEquals(List.of(BATCH_COUNT), reader.batchCountsAtLiveEnd);
   }
 
   /** A batch of topics does not show where the full batch starts. */
