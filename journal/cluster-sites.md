@@ -22,7 +22,10 @@ node's report, in its files and in a receipt. The first entry of the epoch also 
 is relocated in the same way before any dialer sees it.
 
 A backup can precede a move of every replica, and then a restore in place looks like a drill to its leader. A witness knows better: it stores where it last reached the
-replicas, and records a new epoch under the previous site if a replica answers at one of those addresses.
+replicas of each site, and records a new epoch under a stored site if a replica answers at one of those addresses.
+
+The logged site alone also [missed rollbacks](bugs/rollback-hidden-by-new-site.md) that 0.4.0 had found. So an address counts as well, in addition to the site. A node tells a replica
+which epochs it has seen at that replica's address, and a receipt holds both the site and the hash of 0.4.0.
 
 ## Options
 
@@ -35,18 +38,20 @@ None was measured; each was judged by the cases that it gets wrong.
 | A `log restore` option that names a drill | The operator who forgets it |
 | Any one shared address means the same site | A drill whose file still has the live spare's address |
 | A file on each replica with its site and address | A drill on the hosts that the cluster has left |
-| The judge also accepts the site that a restore at its present addresses would get | A cluster that later moves onto its drill's hosts, where a firm's old receipt would stop it |
+| The judge also accepts the site that a restore at its present addresses would get | A second restore or a move before the rollback |
+| The logged site alone | A rollback across a restore, at the addresses of that restore. Rejecting the previous option to spare a cluster that moves onto its drill's hosts was a mistake: the two are the same execution |
 | A claim in the TLS handshake | 0.4.0 refuses an unknown claim, and a starting node does not know its site |
 | **The logged site, corrected by the witness's last addresses** | See the limits |
 
 ## Compatibility
 
 The site is a trailing field of `LeadershipRecord`, `LineageUpdate` and `LineageReport`, so it works at format level 1. A witness keeps it in a file of its own, written
-before the lineages. A log without a site gets the hash that 0.4.0 computes, so receipts mean the same on both releases until the replicas change. A lineage
-without a site is judged as in 0.4.0.
+before the lineages. A log without a site gets the hash that 0.4.0 computes. A receipt has the site after the content that 0.4.0 reads. A lineage
+without a site is judged as in 0.4.0, and so is an epoch that a witness knows only without one.
 
 ## Limits
 
 - A copy at the same addresses, on an isolated network, is the same site. Its nodes cannot reach the original, but a firm can carry a receipt across, so such a copy needs its own receipt key.
+- A cluster that moves onto its drill's hosts is stopped by the drill's witness files and receipts, as in 0.4.0.
 - Cloned replica disks that start without `log restore` continue the epoch. That is the same execution as a move of the whole cluster.
 - A real move to a standby location is the same execution as a drill, so its witnesses do not stop the old location if that starts again.

@@ -31,7 +31,7 @@
 
   <sbe:message name="LineageReport" id="6" description="Subscriber to every replica: before RegistrySubscription, and whenever it has added a lineage">
     <data name="lineages" id="1" type="bytes" description="In the order in which their epochs began"/>
-    <data name="sites" id="2" type="bytes" description="Absent before 0.5.0. The site of each epoch"/>
+    <data name="sites" id="2" type="bytes" description="Absent before 0.5.0. The site of each epoch, or -1 for one that the sender has seen at the address of the receiver"/>
   </sbe:message>
 
   <sbe:message name="LineageUpdate" id="7" description="Leader to subscriber, every 50 ms while it commits">

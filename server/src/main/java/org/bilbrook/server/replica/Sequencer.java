@@ -14,6 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.health.NodeReport;
 import org.bilbrook.log.LogListener;
+import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.history.History;
 import org.bilbrook.protocol.EntryView;
@@ -118,6 +119,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private volatile Document document = Document.EMPTY;
   private volatile History history = History.UNKNOWN;
   private volatile boolean isLeader;
+  private volatile long appliedTerm;
 
   /** False while a starting replica may still take a removed node for a member. */
   private volatile boolean isTopologyCurrent;
@@ -185,6 +187,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     appliedIndex = index;
     state.applyEntry(index, entry);
     publishState();
+    if (appliedTerm != term) {
+      appliedTerm = term;
+    }
     if (entry.hasBatch() && entry.getBatch().hasModel()) {
       counters.modelCount.incrementAndGet();
     }
@@ -272,6 +277,13 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   @Override
   public boolean verifyNonMemberLineages(String witnessName, List<Lineage> lineages) {
     return rollbackDetector.verifyNonMemberReport(witnessName, lineages);
+  }
+
+  @Override
+  public boolean isCaughtUp() {
+    LogStatus status = services.log().getStatus();
+    return leaderCommit != null
+        || (isTopologyCurrent && status.leaderName() != null && status.term() == appliedTerm);
   }
 
   @Override

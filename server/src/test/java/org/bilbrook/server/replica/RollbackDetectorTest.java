@@ -57,6 +57,20 @@ class RollbackDetectorTest {
     assertEquals(isLost, log.hasLostCommit);
   }
 
+  /** Two epochs that began on 0.4.0 derive their sites separately, from different addresses. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "11, false"})
+  void laterEpochOfAnySiteEndsEpochThatWasWitnessedWithoutSite(long seenSiteId, boolean isLost) {
+    var log = new InMemoryLog();
+    var detector = new RollbackDetector(log);
+    Lineage seen = Lineage.EMPTY.withLeadership(1, 5).withEnd(100, 3).withSiteId(seenSiteId);
+    detector.setAppliedLineage(seen.withLeadership(1, 6).withEnd(300, 7).withSiteId(11));
+
+    detector.verifyReport("relay-1", List.of(seen, seen.withLeadership(2, 7).withSiteId(12)));
+
+    assertEquals(isLost, log.hasLostCommit);
+  }
+
   @Test
   void snapshotWithoutLineageContradictsNoCommit() {
     var log = new InMemoryLog();

@@ -96,6 +96,30 @@ class ChangedClusterRollbackTest {
     assertFalse(added.getContext().subscribedRegistry.get().isLoaded());
   }
 
+  @Test
+  void nodeAddedAfterCopyRevealsRollbackToFollower() {
+    ServiceHost added = addRelay();
+    stopCluster();
+    eraseEvidenceExcept(added);
+    setReplicaDisks(oldDisks);
+    cluster.services.remove(added);
+    startServices();
+    String leaderName = run.findLeader().name;
+    added.file =
+        added.file.withNodes(
+            added.file.getNodes().stream()
+                .map(
+                    it ->
+                        it.name().equals(leaderName)
+                            ? copyNode(it, leaderName, it.ports().basePort() + 1000)
+                            : it)
+                .toList());
+
+    added.start();
+
+    assertLossIsReported();
+  }
+
   /** The restore erases the node's addition, and so would have erased its removal. */
   @Test
   void nonMemberThatNeverSawEpochStopsNothing() {
@@ -138,6 +162,26 @@ class ChangedClusterRollbackTest {
     assertGatewayTrades();
     stopCluster();
     eraseEvidenceExcept(isGateway ? gateway : cluster.services.getLast());
+    setReplicaDisks(oldDisks);
+    startServices();
+
+    gateway.start();
+
+    assertLossIsReported();
+  }
+
+  /** The two epochs have different sites, but run at the same addresses. */
+  @ParameterizedTest
+  @ValueSource(strings = {"relay", "new relay", "gateway"})
+  void witnessRevealsPreviousEpochAtAddressesOfRestore(String witnessKind) {
+    moveNodes(it -> it.role() == NodeRole.REPLICA, 1000);
+    if (witnessKind.equals("new relay")) {
+      eraseEvidenceExcept(gateway);
+    }
+    restoreBackup(oldDisks.getFirst());
+    assertGatewayTrades();
+    stopCluster();
+    eraseEvidenceExcept(witnessKind.equals("gateway") ? gateway : cluster.services.getLast());
     setReplicaDisks(oldDisks);
     startServices();
 

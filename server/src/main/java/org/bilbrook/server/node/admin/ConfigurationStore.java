@@ -54,10 +54,18 @@ public interface ConfigurationStore {
 
   /**
    * Like {@link #verifyLineages}, for a name that the topology neither has nor has removed. Call it
-   * only while {@link #getLeaderCommit} is not null.
+   * only while {@link #isCaughtUp} is true.
    */
   default boolean verifyNonMemberLineages(String witnessName, List<Lineage> lineages) {
     return true;
+  }
+
+  /**
+   * Returns whether this replica has applied an entry of the current leader, which may be itself,
+   * and has that leader's topology or has asked its peers for it.
+   */
+  default boolean isCaughtUp() {
+    return false;
   }
 
   /** Returns null unless this replica leads and has committed an entry of its own. */

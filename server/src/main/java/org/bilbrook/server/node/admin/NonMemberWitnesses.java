@@ -40,10 +40,10 @@ final class NonMemberWitnesses implements ConnectionHandler {
     this.clock = clock;
   }
 
-  /** Checks the open reports if this replica leads, and returns whether none remains. */
+  /** Checks the open reports if this replica has caught up, and returns whether none remains. */
   boolean verifyReports() {
-    if (!unverifiedReportsByName.isEmpty() && store.getLeaderCommit() != null) {
-      // Read after the commit, so that it has every removal.
+    if (!unverifiedReportsByName.isEmpty() && store.isCaughtUp()) {
+      // Read after that check, so that it has every removal.
       Topology current = topology.get();
       unverifiedReportsByName
           .entrySet()

@@ -62,9 +62,10 @@ public final class RegistryPublisher implements Agent, ConnectionHandler {
     if (holder.updateRegistry(document, history)) {
       outdatedSubscribers.addAll(subscribers);
     }
+    // A follower also checks, because a non-member may not know the leader's address.
     boolean hasSent =
-        isLeader
-            && nonMembers.verifyReports()
+        nonMembers.verifyReports()
+            && isLeader
             && outdatedSubscribers.removeIf(
                 connection ->
                     lineages.isVerified(connection)

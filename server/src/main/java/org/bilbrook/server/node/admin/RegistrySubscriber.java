@@ -116,11 +116,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     int additionCount = witness.getAdditionCount();
     if (additionCount != reportedAdditionCount) {
       reportedAdditionCount = additionCount;
-      links.getLinks().stream()
-          .map(Map.Entry::getValue)
-          .map(ReconnectingLink::getConnection)
-          .filter(Objects::nonNull)
-          .forEach(this::sendReport);
+      links.getLinks().stream().map(Map.Entry::getValue).forEach(this::sendReport);
     }
     int workCount = 0;
     links.updateLinks();
@@ -151,7 +147,10 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   @Override
   public void onConnected(Connection connection) {
     connection.setMaxMessageLength(AdminCodec.MAX_MESSAGE_LENGTH);
-    sendReport(connection);
+    links.getLinks().stream()
+        .map(Map.Entry::getValue)
+        .filter(it -> connection.equals(it.getConnection()))
+        .forEach(this::sendReport);
     codec.sendSubscription(connection);
   }
 
@@ -236,10 +235,11 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     if (Objects.equals(epochsByConnection.get(connection), epoch)
         && (hasMajority(epoch) || witness.hasEpoch(lineage.getEpoch()))) {
       Set<String> addresses = listAddresses(epoch);
-      witness.recordCommit(lineage.withSiteId(witness.selectSiteId(lineage, addresses)));
+      long siteId = witness.selectSiteId(lineage, addresses);
       if (hasMajority(epoch)) {
-        witness.setReplicaAddresses(addresses);
+        witness.setReplicaAddresses(siteId, addresses);
       }
+      witness.recordCommit(lineage.withSiteId(siteId));
     }
   }
 
@@ -248,13 +248,20 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
     return links.getLinks().stream()
         .map(Map.Entry::getValue)
         .filter(it -> Objects.equals(epochsByConnection.get(it.getConnection()), epoch))
-        .map(it -> it.getAddress().getHostString() + ":" + it.getAddress().getPort())
+        .map(RegistrySubscriber::formatAddress)
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private void sendReport(Connection connection) {
-    List<Lineage> lineages = witness.getLineages();
-    if (!lineages.isEmpty() && !codec.sendLineageReport(connection, lineages)) {
+  private static String formatAddress(ReconnectingLink link) {
+    return link.getAddress().getHostString() + ":" + link.getAddress().getPort();
+  }
+
+  private void sendReport(ReconnectingLink link) {
+    Connection connection = link.getConnection();
+    List<Lineage> lineages = witness.createReport(formatAddress(link));
+    if (connection != null
+        && !lineages.isEmpty()
+        && !codec.sendLineageReport(connection, lineages)) {
       connection.close("the replica does not read lineage reports");
     }
   }

@@ -16,6 +16,9 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan, long siteId) {
   /** The site of an epoch whose leaders precede 0.5.0. */
   public static final long UNKNOWN_SITE_ID = 0;
 
+  /** In a report, replaces a site that the witness has seen at the receiver's address. */
+  public static final long RECEIVER_SITE_ID = -1;
+
   /** Stands for all leaderships of the releases before 0.4.0, which logged no identifier. */
   public static final long UNIDENTIFIED_LEADERSHIP_ID = 0;
 

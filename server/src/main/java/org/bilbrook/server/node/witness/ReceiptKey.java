@@ -1,5 +1,7 @@
 package org.bilbrook.server.node.witness;
 
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -11,9 +13,10 @@ import org.bilbrook.protocol.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates and authenticates commit receipts: {@code VERSION.KEY_ID.CONTENT}, where the content is a
- * site's identifier and a lineage's summary under AES key wrap (RFC 3394). It is encrypted because
- * its last span can describe a batch that is not released yet. Thread-safe.
+ * Creates and authenticates commit receipts: {@code VERSION.KEY_ID.CONTENT}. The content is the
+ * hash of the replicas' addresses in the issuer's cluster file, a lineage's summary and, since
+ * 0.5.0, its site, under AES key wrap (RFC 3394). It is encrypted because its last span can
+ * describe a batch that is not released yet. Thread-safe.
  */
 public final class ReceiptKey {
   public static final int LENGTH = 32;
@@ -31,8 +34,8 @@ public final class ReceiptKey {
   /**
    * Creates the key of one ingress.
    *
-   * @param fileSiteId the site that 0.4.0 derives from this ingress's cluster file. In a receipt,
-   *     it stands for {@link Lineage#UNKNOWN_SITE_ID}
+   * @param fileSiteId the site that 0.4.0 derives from this ingress's cluster file. A receipt that
+   *     has it was issued at these addresses, and opens with {@link Lineage#UNKNOWN_SITE_ID}
    */
   public ReceiptKey(byte[] secret, long fileSiteId) {
     this.fileSiteId = fileSiteId;
@@ -51,7 +54,11 @@ public final class ReceiptKey {
     byte[] summary = LineageCodec.encodeLineage(lineage.createSummary());
     long siteId = lineage.hasKnownSite() ? lineage.siteId() : fileSiteId;
     byte[] content =
-        ByteBuffer.allocate(Long.BYTES + summary.length).putLong(siteId).put(summary).array();
+        ByteBuffer.allocate(2 * Long.BYTES + summary.length)
+            .putLong(fileSiteId)
+            .put(summary)
+            .putLong(siteId)
+            .array();
     try {
       return prefix
           + Base64.getUrlEncoder()
@@ -74,9 +81,12 @@ public final class ReceiptKey {
     try {
       byte[] content = Base64.getUrlDecoder().decode(receipt.substring(prefix.length()));
       ByteBuffer plaintext = ByteBuffer.wrap(applyCipher(decryptor, Cipher.DECRYPT_MODE, content));
-      long siteId = plaintext.getLong();
+      long issuerSiteId = plaintext.getLong();
       Lineage lineage = LineageCodec.readLineage(plaintext);
-      return siteId == fileSiteId ? lineage : lineage.withSiteId(siteId);
+      long siteId = plaintext.hasRemaining() ? plaintext.order(BIG_ENDIAN).getLong() : issuerSiteId;
+      return issuerSiteId == fileSiteId || siteId == fileSiteId
+          ? lineage
+          : lineage.withSiteId(siteId);
     } catch (GeneralSecurityException | IllegalArgumentException | NegativeArraySizeException e) {
       // The JDK throws the last for content below 8 bytes.
       throw new FormatException("the receipt is damaged or not authentic; log on without it");

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.log.storage.ChecksummedFile;
 import org.bilbrook.server.node.witness.Lineage.Span;
@@ -35,7 +37,9 @@ public final class WitnessFile {
   /** The site of each epoch, which 0.4.0 cannot read in {@link #FILE_NAME}. */
   private static final String SITES_FILE_NAME = "sites";
 
-  /** The replicas' addresses, as UTF-8 and separated by spaces. */
+  /**
+   * A UTF-8 line for each site: its identifier and its replicas' addresses, separated by spaces.
+   */
   private static final String ADDRESSES_FILE_NAME = "replicas";
 
   private static final int COMMIT_LENGTH = 3 * Long.BYTES;
@@ -48,7 +52,7 @@ public final class WitnessFile {
   /** Null until the first write, which therefore tests the disk even without a lineage. */
   private byte @Nullable [] storedSites;
 
-  private Set<String> storedAddresses = Set.of();
+  private Map<Long, Set<String>> storedAddresses = Map.of();
   private @Nullable Disk disk;
   private boolean hasCommitFile;
   private boolean isFailing;
@@ -74,22 +78,21 @@ public final class WitnessFile {
         store.addEarlierAddresses(loadAddresses(disk));
         store.addEarlierLineages(loadLineages(disk));
       }
-      Set<String> addresses = store.getReplicaAddresses();
       List<Lineage> lineages = store.getLineages();
+      Map<Long, Set<String>> addresses = store.copyAddressesBySiteId();
       // A lineage without its site would end the epochs of every site, so the sites come first.
       byte[] sites = LineageCodec.encodeSites(lineages);
       if (!Arrays.equals(sites, storedSites)) {
         ChecksummedFile.storeBody(disk, SITES_FILE_NAME, sites);
         storedSites = sites;
       }
+      if (!addresses.equals(storedAddresses)) {
+        ChecksummedFile.storeBody(disk, ADDRESSES_FILE_NAME, encodeAddresses(addresses));
+        storedAddresses = addresses;
+      }
       if (!lineages.equals(storedLineages)) {
         ChecksummedFile.storeBody(disk, FILE_NAME, LineageCodec.encodeLineages(lineages));
         storedLineages = lineages;
-      }
-      if (!addresses.equals(storedAddresses)) {
-        byte[] text = String.join(" ", new TreeSet<>(addresses)).getBytes(UTF_8);
-        ChecksummedFile.storeBody(disk, ADDRESSES_FILE_NAME, text);
-        storedAddresses = addresses;
       }
       if (hasCommitFile) {
         disk.deleteFile(COMMIT_FILE_NAME);
@@ -125,8 +128,20 @@ public final class WitnessFile {
     return LineageCodec.applySites(lineages, ChecksummedFile.loadBody(source, SITES_FILE_NAME));
   }
 
-  private static Set<String> loadAddresses(Disk source) {
+  private static byte[] encodeAddresses(Map<Long, Set<String>> addressesBySiteId) {
+    return addressesBySiteId.entrySet().stream()
+        .map(it -> it.getKey() + " " + String.join(" ", new TreeSet<>(it.getValue())))
+        .collect(Collectors.joining("\n"))
+        .getBytes(UTF_8);
+  }
+
+  private static Map<Long, Set<String>> loadAddresses(Disk source) {
     String text = UTF_8.decode(ChecksummedFile.loadBody(source, ADDRESSES_FILE_NAME)).toString();
-    return text.isEmpty() ? Set.of() : Set.copyOf(List.of(text.split(" ")));
+    return text.lines()
+        .map(line -> List.of(line.split(" ")))
+        .collect(
+            Collectors.toMap(
+                fields -> Long.valueOf(fields.getFirst()),
+                fields -> Set.copyOf(fields.subList(1, fields.size()))));
   }
 }

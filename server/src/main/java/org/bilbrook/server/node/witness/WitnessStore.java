@@ -2,10 +2,13 @@ package org.bilbrook.server.node.witness;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +44,10 @@ public final class WitnessStore {
   private final SequencedMap<Long, UndecidedReceipt> undecidedReceiptsByLeadershipId =
       new LinkedHashMap<>();
 
+  private final Map<Long, Set<String>> addressesBySiteId = new HashMap<>();
+
   private @Nullable Lineage latest;
   private volatile List<Lineage> lineages = List.of();
-  private volatile Set<String> replicaAddresses = Set.of();
   private volatile Consumer<Lineage> commitListener = _ -> {};
   private int additionCount;
   private long commitCount;
@@ -62,19 +66,31 @@ public final class WitnessStore {
     return lineages.stream().anyMatch(it -> it.getEpoch() == epoch);
   }
 
-  /** Returns where the replicas ran when the last commit was recorded. */
-  public Set<String> getReplicaAddresses() {
-    return replicaAddresses;
+  /**
+   * Returns the lineages for the replica at {@code address}. It belongs to every site that has run
+   * there, whichever site its own log has: that log may precede a restore at new addresses.
+   */
+  public synchronized List<Lineage> createReport(String address) {
+    return lineages.stream()
+        .map(
+            it ->
+                getReplicaAddresses(it).contains(address)
+                    ? it.withSiteId(Lineage.RECEIVER_SITE_ID)
+                    : it)
+        .toList();
   }
 
-  public void setReplicaAddresses(Set<String> addresses) {
-    replicaAddresses = addresses;
+  /** Records where the replicas of a site run, unless the site is unknown. */
+  public synchronized void setReplicaAddresses(long siteId, Set<String> addresses) {
+    if (siteId != Lineage.UNKNOWN_SITE_ID) {
+      addressesBySiteId.put(siteId, addresses);
+    }
   }
 
   /**
    * Returns the site under which to record a leader's {@code lineage}. A leader compares addresses
-   * with its backup, which can precede a move. So a new epoch also continues the site of the last
-   * one if it has a replica at one of the {@link #getReplicaAddresses}.
+   * with its backup, which can precede a move. So a new epoch also continues a stored site if it
+   * has a replica at one of that site's last addresses.
    *
    * @param currentAddresses of the connected replicas that are in the epoch of {@code lineage}
    */
@@ -84,13 +100,13 @@ public final class WitnessStore {
         return stored.siteId();
       }
     }
-    Lineage previous = latest != null || lineages.isEmpty() ? latest : lineages.getLast();
-    return previous != null
-            && previous.hasKnownSite()
-            && !previous.listEpochs().contains(lineage.getEpoch())
-            && !Collections.disjoint(replicaAddresses, currentAddresses)
-        ? previous.siteId()
-        : lineage.siteId();
+    for (Lineage stored : lineages.reversed()) {
+      if (!stored.listEpochs().contains(lineage.getEpoch())
+          && !Collections.disjoint(getReplicaAddresses(stored), currentAddresses)) {
+        return stored.siteId();
+      }
+    }
+    return lineage.siteId();
   }
 
   /** Sets the receiver of each newer lineage that {@link #recordCommit} gets. */
@@ -132,11 +148,16 @@ public final class WitnessStore {
         : ReceiptVerdict.CONSISTENT;
   }
 
-  /** Sets the addresses that an earlier process has stored, unless this one knows others. */
-  synchronized void addEarlierAddresses(Set<String> addresses) {
-    if (replicaAddresses.isEmpty()) {
-      replicaAddresses = addresses;
-    }
+  /** Returns where the replicas of each stored site ran at its last recorded commit. */
+  synchronized Map<Long, Set<String>> copyAddressesBySiteId() {
+    Map<Long, Set<String>> copy = new TreeMap<>(addressesBySiteId);
+    copy.keySet().retainAll(lineages.stream().map(Lineage::siteId).toList());
+    return copy;
+  }
+
+  /** Adds the addresses that an earlier process has stored for sites that this one has not seen. */
+  synchronized void addEarlierAddresses(Map<Long, Set<String>> earlierAddressesBySiteId) {
+    earlierAddressesBySiteId.forEach(addressesBySiteId::putIfAbsent);
   }
 
   /** Adds the lineages of earlier processes, whose epochs precede those of this one. */
@@ -181,6 +202,10 @@ public final class WitnessStore {
       addLineage(receipt, hasEpoch(receipt.getEpoch()) ? receipt.getEpoch() : current.getEpoch());
     }
     return isContradiction;
+  }
+
+  private Set<String> getReplicaAddresses(Lineage lineage) {
+    return addressesBySiteId.getOrDefault(lineage.siteId(), Set.of());
   }
 
   private void addLineage(Lineage lineage, long precedingEpoch) {

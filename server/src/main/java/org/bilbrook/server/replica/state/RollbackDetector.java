@@ -67,8 +67,8 @@ public final class RollbackDetector {
   }
 
   /**
-   * Like {@link #verifyReport}, for a node that the topology lacks. Call it only on a leader that
-   * has committed an entry, since no other replica knows that the name was not removed.
+   * Like {@link #verifyReport}, for a node that the topology lacks. Call it only after an entry of
+   * the current leader was applied, since an earlier state may lack the name's removal.
    *
    * <p>A restore can erase both the addition and the removal of a node whose key is lost. Such a
    * node knows no leadership of the new epoch, so a report without one stops nothing.
@@ -129,16 +129,20 @@ public final class RollbackDetector {
             .map(Lineage::siteId)
             .toList();
     boolean hasSeenEpoch = false;
+    boolean hasSeenSite = false;
     boolean isDecided = true;
     for (Lineage lineage : report) {
       if (lineage.getEpoch() == epoch) {
         hasSeenEpoch = true;
+        hasSeenSite |= lineage.hasKnownSite();
         continue;
       }
       boolean isDescendant = lineage.hasKnownSite() && lineage.listEpochs().contains(epoch);
+      boolean isSameSite =
+          lineage.siteId() == Lineage.RECEIVER_SITE_ID || siteIds.contains(lineage.siteId());
       // Releases before 0.5.0 record no sites, and there the witness's order of epochs decides.
-      if (((hasSeenEpoch || isDescendant) && siteIds.contains(lineage.siteId()))
-          || (hasSeenEpoch && (siteIds.isEmpty() || !lineage.hasKnownSite()))) {
+      if (((hasSeenEpoch || isDescendant) && isSameSite)
+          || (hasSeenEpoch && !(hasSeenSite && lineage.hasKnownSite()))) {
         reportLoss(witnessName, epoch);
         return false;
       }

@@ -81,7 +81,7 @@ class WitnessStoreTest {
   void keepsSitesAndAddressesAcrossRestart(@TempDir Path directory) {
     var previous = new WitnessStore();
     previous.recordCommit(COPIED.withSiteId(11));
-    previous.setReplicaAddresses(Set.of("a:1", "b:1"));
+    previous.setReplicaAddresses(11, Set.of("a:1", "b:1"));
     new WitnessFile(previous, () -> new FileDisk(directory), () -> 0).syncDisk();
 
     new WitnessFile(store, () -> new FileDisk(directory), () -> 0).syncDisk();
@@ -89,6 +89,24 @@ class WitnessStoreTest {
     assertEquals(List.of(COPIED.withSiteId(11)), store.getLineages());
     assertEquals(11, store.selectSiteId(RESTORED.withSiteId(12), Set.of("b:1", "c:1")));
     assertEquals(12, store.selectSiteId(RESTORED.withSiteId(12), Set.of("c:1")));
+  }
+
+  /** The second process follows the rolled-back epoch before it has read its files. */
+  @Test
+  void reportsSiteAsReceiversOnlyToAddressesAtWhichItRan(@TempDir Path directory) {
+    var previous = new WitnessStore();
+    previous.recordCommit(COPIED.withSiteId(11));
+    previous.setReplicaAddresses(12, Set.of("a:1", "b:1"));
+    previous.recordCommit(RESTORED.withSiteId(12));
+    new WitnessFile(previous, () -> new FileDisk(directory), () -> 0).syncDisk();
+    store.setReplicaAddresses(11, Set.of("a:1", "b:1"));
+    store.recordCommit(COPIED.withSiteId(11));
+
+    new WitnessFile(store, () -> new FileDisk(directory), () -> 0).syncDisk();
+
+    assertEquals(Lineage.RECEIVER_SITE_ID, store.createReport("b:1").getLast().siteId());
+    assertEquals(
+        List.of(COPIED.withSiteId(11), RESTORED.withSiteId(12)), store.createReport("c:1"));
   }
 
   @Test
