@@ -2,6 +2,7 @@ package org.bilbrook.server.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -51,6 +52,7 @@ import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Poller;
@@ -270,6 +272,20 @@ class ControlServiceTest {
     assertTrue(awaitIngressRegistry().findFirm("acme").gatewayIds().contains(3));
     assertThrows(IllegalArgumentException.class, () -> extendGateways("acme", 2));
     assertThrows(IllegalArgumentException.class, () -> extendGateways("acme", 4096));
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/restore-frees-gateway-ids.md")
+  void restoreFreesNoGatewayIdThatIngressHasSeen() throws IOException {
+    addFirm("acme");
+    ConfigurationStore.Document backup = store.document;
+    Credentials lost = addFirm("beta");
+    awaitIngressRegistry();
+
+    store.document = backup;
+    store.history = new ConfigurationStore.History(2, true);
+
+    assertNotEquals(lost.gatewayIds(), addFirm("gamma").gatewayIds());
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.Lineage.Span;
 import org.bilbrook.server.replica.state.RollbackDetector;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,6 +80,27 @@ class RollbackDetectorTest {
 
     assertFalse(new RollbackDetector(log).verifyReport("ingress-1", List.of(commit)));
     assertFalse(log.hasLostCommit);
+  }
+
+  /**
+   * Two fixtures with one seed are a leader and its resumed snapshot, until their inputs differ.
+   */
+  @Test
+  @ExpectedFailure("journal/bugs/memory-restore-keeps-leadership.md")
+  void lateWitnessRevealsLeaderThatResumedFromMemorySnapshot() {
+    var original = new SequencerFixture(1, 1);
+    var resumed = new SequencerFixture(1, 1);
+    original.logOn(original.sources.getFirst(), 0);
+    Lineage lostCommit = original.getLineage();
+    for (int gatewayId = 1;
+        resumed.getLineage().getLastIndex() <= lostCommit.getLastIndex();
+        gatewayId++) {
+      resumed.logOn(resumed.sources.getFirst(), gatewayId);
+    }
+
+    resumed.reportLineages("relay-1", lostCommit);
+
+    assertTrue(resumed.log.hasLostCommit);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.bilbrook.client.gateway.GatewayState;
+import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
@@ -29,6 +30,7 @@ import org.bilbrook.server.node.topology.MemberChanges;
 import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.WitnessFile;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
@@ -210,6 +212,26 @@ class ChangedClusterRollbackTest {
   }
 
   @Test
+  @ExpectedFailure("journal/bugs/drill-on-former-hosts.md")
+  void receiptOfDrillOnFormerHostsStopsNothing() {
+    MemoryDisk backup = oldDisks.getFirst();
+    moveNodes(it -> it.role() == NodeRole.REPLICA, 1000);
+    startServices();
+    moveNodes(it -> it.role() == NodeRole.REPLICA, -1000);
+    oldDisks = copyReplicaDisks();
+    eraseEvidenceExcept(gateway);
+    restoreBackup(backup);
+    assertGatewayTrades();
+
+    moveNodes(it -> it.role() == NodeRole.REPLICA, 1000);
+    eraseEvidenceExcept(gateway);
+    setReplicaDisks(oldDisks);
+    startServices();
+
+    assertGatewayTrades();
+  }
+
+  @Test
   void restoreAtOtherAddressesUsesNoAddressOfBackup() {
     ServiceHost unlisted = addRelay();
     MemoryDisk backup = copyReplicaDisks().getFirst();
@@ -292,6 +314,37 @@ class ChangedClusterRollbackTest {
     assertEquals(
         topology.findMember(relay.name).location(),
         run.findLeader().getContext().getTopology().get().findMember(relay.name).location());
+  }
+
+  /** A replica of a drill reaches the leader before its restored log has an epoch. */
+  @Test
+  void restoredReplicaOfCopyNeitherMovesMemberNorAdoptsTopology() {
+    ReplicaHost follower =
+        cluster.replicas.stream().filter(it -> !it.isLeader()).findFirst().orElseThrow();
+    Topology topology = run.findLeader().getContext().getTopology().get();
+    follower.crash();
+    var drillTopology = new LiveTopology(cluster.config);
+    drillTopology.setLogEpochSource(() -> new Epoch(0, 1, false));
+    SimulatedNetwork network = run.simulation.createNetwork(follower.name);
+
+    network.addAgent(
+        new TopologySubscriber(
+            network,
+            cluster.template.tlsMaterial(),
+            drillTopology,
+            follower.name,
+            Announcement.fromConfig(1, copyNode(follower.config, follower.name, 1500)),
+            () -> FirmRegistry.NOT_LOADED,
+            Assertions::fail));
+    run.runForMs(1500);
+    Topology later = run.findLeader().getContext().getTopology().get();
+    follower.start();
+    run.runForMs(1500);
+
+    assertEquals(
+        topology.findMember(follower.name).location(), later.findMember(follower.name).location());
+    assertEquals(0, drillTopology.getState().epoch());
+    assertTrue(follower.isRunning());
   }
 
   /** The removed relay is still in the restarting replica's cluster file. */

@@ -36,6 +36,9 @@ final class ClusterResolver {
   /** The epochs that nodes have reported at the addresses of the file. */
   private final Set<Long> listedEpochs = new HashSet<>();
 
+  /** The epochs of leaders whose other replicas the file has replaced by those of a copy. */
+  private final Set<Long> excludedEpochs = new HashSet<>();
+
   private MemberView view;
   private ClusterConfig cluster;
 
@@ -61,7 +64,13 @@ final class ClusterResolver {
     Map<String, String> reasons = new LinkedHashMap<>();
     List<MemberView> views = new ArrayList<>();
     while (askedReplicas.addAll(view.listReplicas(file))) {
-      var replies = callNodes(view.listReplicas(file), replyTimeout, this::isLeader);
+      List<NodeConfig> replicas = view.listReplicas(file);
+      var replies =
+          callNodes(
+              replicas,
+              replyTimeout,
+              it -> isLeader(it) && listDisputedReplicas(it, replicas).isEmpty());
+      excludeEpochs(replies);
       for (var entry : replies.entrySet()) {
         JsonNode health = entry.getValue().result();
         if (health != null && isLeader(health)) {
@@ -99,6 +108,39 @@ final class ClusterResolver {
     return replies;
   }
 
+  /**
+   * Returns those of the asked {@code replicas} that the file has at other addresses than the view
+   * in {@code health}, if they are its majority. Returns none if every address differs, since such
+   * a file only has other names for the same hosts.
+   */
+  private List<NodeConfig> listDisputedReplicas(JsonNode health, List<NodeConfig> replicas) {
+    if (!hasTopology(health)) {
+      return List.of();
+    }
+    List<String> agreedNames =
+        parseView(health.get(NodeHealth.MEMBERS_KEY)).listReplicas(file).stream()
+            .filter(this::isListed)
+            .map(NodeConfig::name)
+            .toList();
+    List<NodeConfig> disputed =
+        replicas.stream().filter(it -> isListed(it) && !agreedNames.contains(it.name())).toList();
+    return !agreedNames.isEmpty() && disputed.size() > agreedNames.size() ? disputed : List.of();
+  }
+
+  /** Excludes the epoch of each leader for which a disputed replica has answered with another. */
+  private void excludeEpochs(Map<NodeConfig, Reply> replies) {
+    for (Reply reply : replies.values()) {
+      JsonNode health = reply.result();
+      if (health != null
+          && isLeader(health)
+          && listDisputedReplicas(health, List.copyOf(replies.keySet())).stream()
+              .map(it -> Objects.requireNonNull(replies.get(it)).result())
+              .anyMatch(it -> it != null && hasTopology(it) && getEpoch(it) != getEpoch(health))) {
+        excludedEpochs.add(getEpoch(health));
+      }
+    }
+  }
+
   private boolean isListed(NodeConfig node) {
     NodeConfig listed = file.findNode(node.name());
     return listed != null
@@ -109,8 +151,8 @@ final class ClusterResolver {
   /** A restored copy and its original have the same names and certificates. */
   private boolean isSameHistory(JsonNode health) {
     return getEpoch(health) == 0
-        || listedEpochs.isEmpty()
-        || listedEpochs.contains(getEpoch(health));
+        || (!excludedEpochs.contains(getEpoch(health))
+            && (listedEpochs.isEmpty() || listedEpochs.contains(getEpoch(health))));
   }
 
   private String describeReply(Reply reply) {

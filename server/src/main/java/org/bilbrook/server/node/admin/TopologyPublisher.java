@@ -24,6 +24,7 @@ import org.bilbrook.server.node.topology.IdentityTable.Conflict;
 import org.bilbrook.server.node.topology.IdentityTable.Verdict;
 import org.bilbrook.server.node.topology.LiveTopology;
 import org.bilbrook.server.node.topology.Location;
+import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.MemberConnections;
 import org.bilbrook.server.node.topology.PeerAddresses;
 import org.bilbrook.server.node.topology.PeerAddresses.Address;
@@ -157,7 +158,11 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
         codec.hasField(NodeAnnouncementDecoder.historyIdEncodingOffset())
             ? message.historyId()
             : AddressReport.NO_HISTORY;
-    boolean hasChanged = recordEpoch(subscriber, message) || isNew;
+    boolean isReplicaOfCopy =
+        !AddressReport.isSameHistory(
+                AddressReport.getHistoryId(topology.getLogEpoch()), subscriber.historyId)
+            && hasOtherAddress(String.valueOf(connection.getPeerName()), announcement.location());
+    boolean hasChanged = recordEpoch(subscriber, message, isReplicaOfCopy) || isNew;
     isReconciliationDue |= hasChanged;
     if (!subscriber.isOfOtherEpoch) {
       identities
@@ -192,14 +197,27 @@ public final class TopologyPublisher implements Agent, ConnectionHandler {
     return "topology-publisher";
   }
 
-  /** Returns whether the node's epoch, or its relation to this replica's, has changed. */
-  private boolean recordEpoch(Subscriber subscriber, NodeAnnouncementDecoder message) {
+  /** Returns whether the member {@code name} has a known address other than {@code location}. */
+  private boolean hasOtherAddress(String name, Location location) {
+    Member member = topology.get().findMember(name);
+    return member != null
+        && member.location().isKnown()
+        && !member.location().formatAddress().equals(location.formatAddress());
+  }
+
+  /**
+   * Returns whether the node's epoch, or its relation to this replica's, has changed.
+   *
+   * @param isReplicaOfCopy whether its log has another history, which may have no epoch yet
+   */
+  private boolean recordEpoch(
+      Subscriber subscriber, NodeAnnouncementDecoder message, boolean isReplicaOfCopy) {
     if (!codec.hasField(NodeAnnouncementDecoder.epochEncodingOffset())) {
       return false;
     }
     long epoch = message.epoch();
     long ownEpoch = topology.getState().epoch();
-    boolean isOfOtherEpoch = epoch != 0 && ownEpoch != 0 && epoch != ownEpoch;
+    boolean isOfOtherEpoch = isReplicaOfCopy || (epoch != 0 && ownEpoch != 0 && epoch != ownEpoch);
     boolean hasChanged =
         !Objects.equals(subscriber.epoch, epoch) || isOfOtherEpoch != subscriber.isOfOtherEpoch;
     subscriber.epoch = epoch;

@@ -130,7 +130,9 @@ public final class TopologySubscriber implements Agent {
   /**
    * Returns whether to follow a replica of {@code epoch}. An address in the cluster file may have
    * passed to a copy of the cluster, so a node without an epoch takes the one that more replicas
-   * have than all others, counting those that have neither answered nor failed.
+   * have than all others, counting those that have neither answered nor failed. A replica on a
+   * restored log takes only that log's epoch, since the original's replicas have one before its own
+   * peers do.
    */
   private boolean isEpochPermitted(long epoch) {
     if (registry.get().getEpoch() != 0) {
@@ -144,7 +146,7 @@ public final class TopologySubscriber implements Agent {
         balance--;
       }
     }
-    return balance > 0
+    return (balance > 0 && !topology.getLogEpoch().isRestoring())
         || epoch == topology.getState().epoch()
         || epoch == topology.getLogEpoch().id();
   }

@@ -14,11 +14,15 @@ import org.bilbrook.server.node.TopologyService;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.topology.Location;
+import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.node.topology.Topology;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The replicas answer as those of 0.4.0 do, and the operator's file lacks the leader. */
 class LeaderSearchTest {
@@ -55,5 +59,28 @@ class LeaderSearchTest {
         resolution.reasons().get(replicas.leaderName).startsWith("has epoch 2"),
         resolution::toString);
     assertThrows(IOException.class, () -> client.findLeader(Duration.ZERO));
+  }
+
+  /** The file is that of a drill, except for the address of the original's leader. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "1, true"})
+  void ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses(long leaderEpoch, boolean isFound)
+      throws IOException {
+    Topology listed = Topology.fromCluster(replicas.client.getFile()).withVersion(1);
+    Topology original =
+        listed.updateMembers(
+            it ->
+                it.name().equals(replicas.leaderName)
+                    ? it
+                    : it.withLocation(new Location("original.invalid", 1000, "a", 1)));
+    replicas.viewSource =
+        name ->
+            name.equals(replicas.leaderName)
+                ? MemberView.fromTopology(leaderEpoch, original)
+                : MemberView.fromTopology(1, listed);
+
+    AdminClient.Resolution resolution = replicas.client.resolveMembers(Duration.ofSeconds(60));
+
+    assertEquals(isFound, resolution.leader() != null, resolution::toString);
   }
 }

@@ -1,31 +1,39 @@
 package org.bilbrook.server.replica.log;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.agrona.CloseHelper;
 import org.bilbrook.server.node.admin.AdminClient;
+import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.CommandDispatcher;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Security;
+import org.jspecify.annotations.Nullable;
 
 /** The admin ports of three replicas on loopback, whose commands a test supplies. */
 final class ScriptedReplicas implements AutoCloseable {
   final AdminClient client;
   volatile String leaderName = "replica-1";
   volatile long leaderEpoch = 1;
+
+  /** Returns a replica's view by its name, or null for a replica of 0.4.0. */
+  volatile Function<String, @Nullable MemberView> viewSource = _ -> null;
 
   private final PortAllocator ports = new PortAllocator();
   private final NioNetwork network = new NioNetwork();
@@ -42,15 +50,7 @@ final class ScriptedReplicas implements AutoCloseable {
           Security.forMutualServer(new CertificateStore(cluster).loadMaterial(replica.name())),
           _ -> dispatcher);
     }
-    addCommand(
-        NodeHealth.COMMAND,
-        (name, _) ->
-            new NodeHealth(
-                true,
-                name.equals(leaderName),
-                1,
-                name.equals(leaderName) ? leaderEpoch : 1,
-                List.of()));
+    addCommand(NodeHealth.COMMAND, (name, _) -> createHealthReply(name));
     loop =
         EventLoop.start(
             "scripted-replicas",
@@ -75,5 +75,13 @@ final class ScriptedReplicas implements AutoCloseable {
   @Override
   public void close() {
     CloseHelper.closeAll(client, loop, network, ports);
+  }
+
+  private ObjectNode createHealthReply(String name) {
+    boolean isLeader = name.equals(leaderName);
+    var health = new NodeHealth(true, isLeader, 1, isLeader ? leaderEpoch : 1, List.of());
+    ObjectNode reply = AdminJson.MAPPER.valueToTree(health);
+    MemberView view = viewSource.apply(name);
+    return view == null ? reply : reply.set("members", AdminJson.MAPPER.valueToTree(view));
   }
 }
