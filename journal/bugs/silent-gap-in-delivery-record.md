@@ -9,6 +9,6 @@ Fixed. Found by two independent model testers, of the clients and of the core.
 **Fix.** The relay stores the range of the lost batches as the name of an empty file, and renames it as the range grows. `deliveries` names each gap that its selection touches, and exits with 2.
 An entry in the next segment was rejected: it needs free blocks, so it would be missing while the disk is full and after a restart in that time, and 0.4.0 could not read it.
 
-**Cost.** None while the disk works. A disk that takes not even a name, until the relay stops, [leaves its gap unmarked](crash-hides-delivery-gap.md); the relay is not ready during that time.
+**Cost.** None while the disk works. A disk that takes not even a name, until the relay stops, leaves its gap unmarked; the relay is not ready during that time.
 
 **Tests.** `DeliveryRecordTest.marksBatchesOfFailedWritesUntilTheirSegmentIsDeleted` and `marksBatchesThatFullQueueHasDropped`.

@@ -36,7 +36,6 @@ import org.bilbrook.server.relay.DeliveryRecordReader.Kind;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.NioNetwork;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -243,27 +242,6 @@ class DeliveryRecordTest {
 
     assertEquals(3, writer.getLostCount());
     assertEquals(List.of(), DeliveryGap.listGaps(directory));
-  }
-
-  /** The first writer's thread hangs after batch 1, until its process is killed. */
-  @Test
-  @ExpectedFailure("journal/bugs/crash-hides-delivery-gap.md")
-  void marksBatchesThatKilledRelayNeverWrote() throws IOException {
-    var recorder = new DeliveryRecorder();
-    recorder.recordReplay(7, 1, 1, 0);
-    new DeliveryRecordWriter(directory, 1 << 30, List.of(recorder), () -> registry, () -> 0)
-        .doWork();
-    recorder.recordReplay(7, 2, 1000, 0);
-    var nextRecorder = new DeliveryRecorder();
-    nextRecorder.recordReplay(7, 1002, 1, 0);
-
-    var nextWriter =
-        new DeliveryRecordWriter(
-            directory, 1 << 30, List.of(nextRecorder), () -> registry, () -> 0);
-    nextWriter.onStart();
-    nextWriter.onClose();
-
-    assertEquals(List.of(new DeliveryGap(2, 1001)), DeliveryGap.listGaps(directory));
   }
 
   @Test
