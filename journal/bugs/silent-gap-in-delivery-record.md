@@ -9,6 +9,9 @@ Fixed. Found by two independent model testers, of the clients and of the core.
 **Fix.** The relay stores the range of the lost batches as the name of an empty file, and renames it as the range grows. `deliveries` names each gap that its selection touches, and exits with 2.
 An entry in the next segment was rejected: it needs free blocks, so it would be missing while the disk is full and after a restart in that time, and 0.4.0 could not read it.
 
-**Cost.** None while the disk works. A disk that takes not even a name, until the relay stops, leaves its gap unmarked; the relay is not ready during that time.
+The tester of this fix, a model, killed a relay whose disk had stalled for 12 s: 1,041 of 1,258 batches were neither recorded nor marked. No write can mark that in time, so the relay now keeps an empty file while it runs, and its successor turns that into a crash marker.
+`deliveries` names the batches between the keys around the crash. It exits with 0, because nothing is known to be lost, and most of that range is the relay's downtime.
 
-**Tests.** `DeliveryRecordTest.marksBatchesOfFailedWritesUntilTheirSegmentIsDeleted` and `marksBatchesThatFullQueueHasDropped`.
+**Cost.** None while the disk works.
+
+**Tests.** `DeliveryRecordTest.marksBatchesOfFailedWritesUntilTheirSegmentIsDeleted`, `marksBatchesThatFullQueueHasDropped` and `namesBatchesAroundCrashButNotAroundCleanStop`.

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import org.bilbrook.audit.DeliverySummary;
 import org.bilbrook.audit.HistorySearch;
 import org.bilbrook.server.node.admin.Firm;
+import org.bilbrook.server.relay.DeliveryCrashMarker;
 import org.bilbrook.server.relay.DeliveryGap;
 import org.bilbrook.server.relay.DeliveryRecordReader;
 import org.bilbrook.server.relay.DeliveryRecordReader.Event;
@@ -59,6 +60,7 @@ final class DeliveriesCommand implements Callable<Integer> {
     if (output.checkError()) {
       throw new IOException("cannot write to standard output, so the CSV is incomplete");
     }
+    printCrashes();
     checkGaps();
     return 0;
   }
@@ -69,6 +71,25 @@ final class DeliveriesCommand implements Callable<Integer> {
     for (Path directory : dataDirectories) {
       if (Files.exists(directory) && !realPaths.add(directory.toRealPath())) {
         throw new IllegalArgumentException("the directory " + directory + " is named twice");
+      }
+    }
+  }
+
+  private void printCrashes() throws IOException {
+    for (Path dataDirectory : dataDirectories) {
+      for (DeliveryGap gap :
+          DeliveryCrashMarker.listPossibleGaps(DeliveryRecordReader.getDirectory(dataDirectory))) {
+        if (batchNumber == null || gap.containsBatch(batchNumber)) {
+          System.err.println(
+              "bilbrook: the relay of "
+                  + dataDirectory
+                  + " has crashed, and may have sent batches "
+                  + gap.firstBatchNumber()
+                  + (gap.lastBatchNumber() == Long.MAX_VALUE
+                      ? " and later"
+                      : " to " + gap.lastBatchNumber())
+                  + " without recording them");
+        }
       }
     }
   }

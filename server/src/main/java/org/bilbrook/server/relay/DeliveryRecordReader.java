@@ -82,13 +82,17 @@ public final class DeliveryRecordReader {
    */
   public static void readEvents(Path directory, Consumer<Event> consumer) throws IOException {
     for (Path segment : listSegments(directory)) {
-      try (InputStream input = new BufferedInputStream(Files.newInputStream(segment))) {
-        readSegment(segment, input, consumer);
-      } catch (IndexOutOfBoundsException | FormatException e) {
-        throw new FormatException(
-            "cannot read %s: %s. Move it aside to read the other files"
-                .formatted(segment, e.getMessage()));
-      }
+      readSegmentEvents(segment, consumer);
+    }
+  }
+
+  static void readSegmentEvents(Path segment, Consumer<Event> consumer) throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(segment))) {
+      readSegment(segment, input, consumer);
+    } catch (IndexOutOfBoundsException | FormatException e) {
+      throw new FormatException(
+          "cannot read %s: %s. Move it aside to read the other files"
+              .formatted(segment, e.getMessage()));
     }
   }
 

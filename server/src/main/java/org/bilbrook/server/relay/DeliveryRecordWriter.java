@@ -88,6 +88,11 @@ final class DeliveryRecordWriter implements Agent {
   public void onStart() {
     if (maxTotalLength > 0) {
       checkDirectory();
+      try {
+        DeliveryCrashMarker.markStart(directory);
+      } catch (IOException | UncheckedIOException e) {
+        reportFailure(e);
+      }
     }
   }
 
@@ -120,6 +125,13 @@ final class DeliveryRecordWriter implements Agent {
   public void onClose() {
     writeEntries();
     closeSegment();
+    try {
+      if (maxTotalLength > 0 && !isFailing) {
+        DeliveryCrashMarker.markCleanStop(directory);
+      }
+    } catch (IOException e) {
+      reportFailure(e);
+    }
   }
 
   private void writeEntries() {
@@ -259,7 +271,9 @@ final class DeliveryRecordWriter implements Agent {
         Files.delete(existing);
       }
       if (length > 0 && totalLength > maxTotalLength) {
-        DeliveryGap.deleteGaps(directory, DeliveryRecordReader.getNumber(existing) - 1);
+        long deletedNumber = DeliveryRecordReader.getNumber(existing);
+        DeliveryGap.deleteGaps(directory, deletedNumber - 1);
+        DeliveryCrashMarker.deleteMarkers(directory, deletedNumber);
       }
     }
     return FileChannel.open(DeliveryRecordReader.getSegment(directory, number), CREATE_NEW, WRITE);

@@ -262,6 +262,35 @@ class DeliveryRecordTest {
   }
 
   @Test
+  void namesBatchesAroundCrashButNotAroundCleanStop() throws IOException {
+    startWriterWithKey(10).onClose();
+    DeliveryRecordWriter crashed = startWriterWithKey(20);
+    crashed.doWork();
+    assertEquals(List.of(), DeliveryCrashMarker.listPossibleGaps(directory));
+
+    DeliveryRecordWriter restarted = startWriterWithKey(900);
+    assertEquals(
+        List.of(new DeliveryGap(21, Long.MAX_VALUE)),
+        DeliveryCrashMarker.listPossibleGaps(directory));
+    restarted.onClose();
+
+    assertEquals(
+        List.of(new DeliveryGap(21, 899)), DeliveryCrashMarker.listPossibleGaps(directory));
+    crashed.onClose();
+  }
+
+  private DeliveryRecordWriter startWriterWithKey(long batchNumber) {
+    var recorder = new DeliveryRecorder();
+    var writer =
+        new DeliveryRecordWriter(directory, 1 << 30, List.of(recorder), () -> registry, () -> 0);
+    writer.onStart();
+    recorder.startBatch(batchNumber, 1);
+    recorder.addDelivery(7, 0, 0, false);
+    recorder.finishBatch();
+    return writer;
+  }
+
+  @Test
   void syncsEachWriteAndNewSegmentName(@TempDir Path temporaryDirectory) throws IOException {
     var recorder = new DeliveryRecorder();
     var writer =

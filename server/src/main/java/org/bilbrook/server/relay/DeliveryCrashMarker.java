@@ -1,0 +1,104 @@
+package org.bilbrook.server.relay;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
+import org.bilbrook.log.storage.FileDisk;
+
+/**
+ * Marks where a relay ended without writing its last entries. A stalled disk can hold back any
+ * number of them, so the loss is known only by the keys that are recorded around it.
+ */
+public final class DeliveryCrashMarker {
+  private static final String RUNNING_NAME = "running";
+  private static final String SUFFIX = ".crash";
+
+  private DeliveryCrashMarker() {}
+
+  /**
+   * Returns for each crash the batches between the recorded keys before and after it. A gap ends at
+   * {@link Long#MAX_VALUE} if no later key is recorded.
+   */
+  public static List<DeliveryGap> listPossibleGaps(Path directory) throws IOException {
+    List<Path> segments = DeliveryRecordReader.listSegments(directory);
+    List<DeliveryGap> gaps = new ArrayList<>();
+    for (long number : listCrashedSegmentNumbers(directory)) {
+      int count =
+          (int)
+              segments.stream().filter(it -> DeliveryRecordReader.getNumber(it) <= number).count();
+      LongSummaryStatistics before = findKeyBatches(segments.subList(0, count).reversed());
+      LongSummaryStatistics after = findKeyBatches(segments.subList(count, segments.size()));
+      var gap =
+          new DeliveryGap(
+              before.getCount() == 0 ? 1 : before.getMax() + 1,
+              after.getCount() == 0 ? Long.MAX_VALUE : after.getMin() - 1);
+      if (gap.firstBatchNumber() <= gap.lastBatchNumber() && !gaps.contains(gap)) {
+        gaps.add(gap);
+      }
+    }
+    return gaps;
+  }
+
+  /** Records a crash of the previous process, if any, and the start of this one. */
+  static void markStart(Path directory) throws IOException {
+    Path running = directory.resolve(RUNNING_NAME);
+    if (Files.exists(running)) {
+      List<Path> segments = DeliveryRecordReader.listSegments(directory);
+      long number = segments.isEmpty() ? 0 : DeliveryRecordReader.getNumber(segments.getLast());
+      Files.move(running, getMarker(directory, number), StandardCopyOption.ATOMIC_MOVE);
+    }
+    Files.write(running, new byte[0]);
+    FileDisk.syncDirectory(directory);
+  }
+
+  /** Records that every entry is written, or lies in a stored gap. */
+  static void markCleanStop(Path directory) throws IOException {
+    Files.deleteIfExists(directory.resolve(RUNNING_NAME));
+  }
+
+  /** Deletes the markers that follow no segment above {@code segmentNumber}. */
+  static void deleteMarkers(Path directory, long segmentNumber) throws IOException {
+    for (long number : listCrashedSegmentNumbers(directory)) {
+      if (number <= segmentNumber) {
+        Files.deleteIfExists(getMarker(directory, number));
+      }
+    }
+  }
+
+  private static Path getMarker(Path directory, long segmentNumber) {
+    return directory.resolve(String.format(Locale.ROOT, "%012d", segmentNumber) + SUFFIX);
+  }
+
+  private static List<Long> listCrashedSegmentNumbers(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.matches("\\d{12}\\" + SUFFIX))
+          .map(name -> Long.parseLong(name.replace(SUFFIX, "")))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Returns the batch numbers of the first of {@code segments} that records a key. */
+  private static LongSummaryStatistics findKeyBatches(List<Path> segments) throws IOException {
+    var batchNumbers = new LongSummaryStatistics();
+    for (int index = 0; index < segments.size() && batchNumbers.getCount() == 0; index++) {
+      DeliveryRecordReader.readSegmentEvents(
+          segments.get(index),
+          event -> {
+            if (event.kind() == DeliveryRecordReader.Kind.ON_TIME
+                || event.kind() == DeliveryRecordReader.Kind.LATE) {
+              batchNumbers.accept(event.firstBatchNumber());
+            }
+          });
+    }
+    return batchNumbers;
+  }
+}
