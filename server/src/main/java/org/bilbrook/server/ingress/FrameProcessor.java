@@ -162,6 +162,7 @@ final class FrameProcessor {
     long marketBoundNs =
         Math.min(marketClock.getBoundNs(), marketClock.getTrackedBoundNs() + maxWindowNs);
     long marketTimeNs = marketClock.toMarketTimeNs(receiveTimeNs);
+    long queueDelayNs = receiveTimeNs - network.getArrivalTimeNs(receiveTimeNs);
     Probe probe = frame.probe;
     // The frames of one write repeat one probe.
     if (probe.getMonotonicNs() != session.lastProbeMonotonicNs
@@ -171,7 +172,6 @@ final class FrameProcessor {
       clocks.discardStaleFit(marketTimeNs, marketBoundNs, marketClock.getUtcOffsetNs());
       clocks.advanceTo(marketTimeNs, marketBoundNs);
       session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
-      long queueDelayNs = receiveTimeNs - network.getArrivalTimeNs(receiveTimeNs);
       long arrivalTimeNs = probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs);
       session.estimator.addProbe(probe, arrivalTimeNs, marketBoundNs);
       // A jump of more than three windows puts every gateway's clock out of range.
@@ -193,8 +193,7 @@ final class FrameProcessor {
       session.rangeCheck.recordProbe(isOutOfRange, isDueToReadDelay, marketTimeNs, marketClock);
     }
     if (frame.orderCount > 0) {
-      admission.admitOrders(
-          session, frame, receiveTimeNs, marketTimeNs, receiveTimeNs - drainTimeNs);
+      admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs, queueDelayNs);
       session.pace.stampPosition.recordFrame(session.estimator.getStampPosition());
       pacer.recordStamps(session.pace, session.estimator.getBackdatingDetector(), receiveTimeNs);
     }

@@ -70,7 +70,7 @@ final class OrderAdmission {
   /**
    * Decides the orders of {@code frame}, whose probe the session's estimator already has.
    *
-   * @param readDelayNs how long the frame can have waited for this worker
+   * @param readDelayNs how long the frame is known to have waited for this worker
    */
   void admitOrders(
       GatewaySession session,

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -260,6 +261,29 @@ class WindowTest {
     fixture.drainAndVerify();
 
     assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
+  void declaredBoundShowsWithheldFramesAfterPauseOfWorker() {
+    fixture.startTrading(6, 2000);
+    List<SimulatedGateway> colluders = fixture.gateways.subList(0, 4);
+    colluders.forEach(gateway -> gateway.setOrderRate(0));
+    fixture.runMilliseconds(5);
+    colluders.forEach(gateway -> gateway.network.setPaused(true));
+    Arrays.stream(fixture.workerNetworks).forEach(network -> network.setPaused(true));
+    fixture.runMilliseconds(40);
+
+    long trueTimeNs = fixture.marketClock.getTimeNs();
+    long gatewaySequence = colluders.getFirst().submitOrder(-39 * MILLISECOND_NS);
+    colluders.forEach(gateway -> gateway.network.setPaused(false));
+    fixture.runMilliseconds(2);
+    Arrays.stream(fixture.workerNetworks).forEach(network -> network.setPaused(false));
+    fixture.drainAndVerify();
+
+    long sequence = colluders.getFirst().sequencesByGatewaySequence.get(gatewaySequence);
+    Committed order = fixture.leader.readFeed().get((int) sequence - 1);
+    long gainNs = trueTimeNs - order.correctedTimeNs() - order.declaredBoundNs();
+    assertTrue(gainNs <= 6 * MILLISECOND_NS, "gainNs " + gainNs);
   }
 
   @Test

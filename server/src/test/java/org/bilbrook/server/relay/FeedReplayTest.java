@@ -21,6 +21,7 @@ import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -212,6 +213,16 @@ class FeedReplayTest {
 
     assertEquals(0, participant.getDelivery(200).modelThresholdPpm());
     assertEquals(500_201, participant.getDelivery(201).modelThresholdPpm());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/lost-model-blocks-replay.md")
+  void deliversWithoutModelThatEveryReplicaHasLost() {
+    tree.logCopies.forEach(copy -> copy.corruptIndexes.add(101L));
+
+    RecordingParticipant participant = startFrom(477);
+
+    assertEquals(BATCH_COUNT - 119, participant.deliveries.size());
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.RegistryCodec;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +77,22 @@ class MarketEventTest {
 
     assertTrue(checkTimeEvents() >= eventCount + 3);
     assertEquals(0, readEntries().getLast().getUtcOffsetNs());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/long-forward-step-holds-time.md")
+  void timeEventsContinueAfterRepairOfStepThatLasted() {
+    source.reportObservedCommit(1, 0);
+    fixture.runMilliseconds(600);
+    fixture.utcOffsetNs = 3_600_000 * MILLISECOND_NS;
+    fixture.runMilliseconds(31_000);
+
+    fixture.utcOffsetNs = 0;
+    fixture.runMilliseconds(2000);
+    int entryCount = readEntries().size();
+    fixture.runMilliseconds(1600);
+
+    assertTrue(readEntries().size() >= entryCount + 3, "no entry with a time event");
   }
 
   @Test
