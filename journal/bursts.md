@@ -30,7 +30,7 @@ The model publishes that, so the shape offset and the penalty compensate the del
 
 | Guard | Without it |
 |---|---|
-| `OrderGaps` derives `λ` from the gaps between new maxima, weighted by length | Bursts would count as steady traffic |
+| `OrderGaps` derives `λ` from the gaps between new maxima, weighted by length, without [occasional long pauses](bugs/pauses-remove-compensation.md) | Bursts would count as steady traffic |
 | `λ` may not predict more delay than the stamps show | Stamps that are less noisy than the probes would be moved early |
 | `SequenceRule` adds the compensation back after a pause | See the last column |
 
@@ -57,6 +57,6 @@ At 50 µs the bursts win 24 to 25%, and steady traffic 20 to 23%. Without any co
 - Sorting averaged out the jitter of busy gateways, which the running maximum does far less. `cycles.toml` also had 14 models instead of 2, and 2 pairs of 45 million orders beyond their reported bounds instead of none.
 - On a saturated host, `MergeBenchmark` at 2 million orders a second took 149 to 164 ns an order, against 150 to 155 ns before, in four alternating runs. Queueing an order takes about 2.5 ns more.
 - An ingress spends 7 ns an order on the gaps, and 20 µs on each summary of a busy, noisy gateway, on that host.
-- Every batch waits for the largest compensation, which is at most 250 µs. A gateway that would need more stays late: the 8% above.
+- Every batch waits for the largest compensation, which is at most 250 µs. A gateway that would need more [stays late](bugs/dense-traffic-loses-races.md): the 8% above.
 - The later orders of a burst are later than their published distribution. One distribution for each gateway cannot describe both them and the first.
 - [A short pause before a race](bugs/pause-before-race.md) still gains.

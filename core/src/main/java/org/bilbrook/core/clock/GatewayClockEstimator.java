@@ -162,6 +162,7 @@ public final class GatewayClockEstimator {
   /** Records the raw stamps of the frame's orders, for the order rate and backdating detection. */
   public void observeOrders(int orderCount, long minStampNs, long maxStampNs) {
     decayedOrderCount += orderCount;
+    orderGaps.updatePauseThreshold(estimator.jitter.getDeviationNs(), getOrdersPerSecond());
     if (wasCaughtUp && meanReadingNs - previousMeanReadingNs > 0) {
       double middleNs = (minStampNs - previousMeanReadingNs) + (maxStampNs - minStampNs) / 2.0;
       double position = Numbers.clamp(middleNs / (meanReadingNs - previousMeanReadingNs), 0, 1);
@@ -295,10 +296,13 @@ public final class GatewayClockEstimator {
    * The leader compensates a busy gateway with a shape offset, which strict mode must not allow.
    */
   private double estimateSteadyRate(int[] knotsNs) {
-    double ordersPerSecond = decayedOrderCount * 1e9 / ORDER_RATE_TIME_CONSTANT_NS;
     return settings.strictReportedBounds()
         ? 0
-        : orderGaps.estimateSteadyRate(ordersPerSecond, knotsNs);
+        : orderGaps.estimateSteadyRate(getOrdersPerSecond(), knotsNs);
+  }
+
+  private double getOrdersPerSecond() {
+    return decayedOrderCount * 1e9 / ORDER_RATE_TIME_CONSTANT_NS;
   }
 
   /** A penalty moves a time beyond its report, which strict mode allows only for a false one. */

@@ -10,6 +10,10 @@ import org.bilbrook.protocol.OrderRecord;
  * <p>A <i>gap</i> is the distance by which a time exceeds all earlier ones. Half the mean gap,
  * weighted by length, is the mean distance from a random instant to the next such time. An order's
  * <i>delay</i> is the distance by which an earlier time exceeds its own.
+ *
+ * <p>A <i>pause</i> is a gap far longer than both the jitter and the mean order interval. One pause
+ * would dominate the weighted mean, so pauses count only if they cover most of the time. The
+ * leader's sequence rule adds the compensation back to an order that follows one.
  */
 public final class OrderGaps {
   private static final double TIME_CONSTANT_NS = 1e9;
@@ -22,10 +26,20 @@ public final class OrderGaps {
   /** Below this many arrivals per width of the jitter, the rate has no effect on any time. */
   private static final double MIN_ARRIVAL_DENSITY = 0.05;
 
+  // A pause exceeds this many deviations of the jitter, plus this many mean order intervals.
+  private static final double PAUSE_DEVIATION_COUNT = 6;
+  private static final double PAUSE_INTERVAL_COUNT = 6;
+
+  /** Pauses that cover at most this share of the time are excluded from the steady rate. */
+  private static final double MAX_EXCLUDED_PAUSE_SHARE = 0.7;
+
+  private double minPauseNs = Double.POSITIVE_INFINITY;
   private boolean hasTime;
   private long maxTimeNs;
   private double gapSumNs;
   private double squareSum;
+  private double pauseSumNs;
+  private double pauseSquareSum;
   private double delaySumNs;
   private double orderCount;
 
@@ -39,8 +53,13 @@ public final class OrderGaps {
     maxTimeNs += gapNs;
     delaySumNs += (double) (maxTimeNs - timeNs);
     orderCount++;
-    gapSumNs += (double) gapNs;
-    squareSum += (double) gapNs * (double) gapNs;
+    if ((double) gapNs > minPauseNs) {
+      pauseSumNs += (double) gapNs;
+      pauseSquareSum += (double) gapNs * (double) gapNs;
+    } else {
+      gapSumNs += (double) gapNs;
+      squareSum += (double) gapNs * (double) gapNs;
+    }
   }
 
   /** Adds the times of the {@link OrderRecord}s in {@code length} bytes at {@code offset}. */
@@ -52,11 +71,19 @@ public final class OrderGaps {
     }
   }
 
+  /** Sets the length above which a later gap is a pause. A rate of 0 makes it infinite. */
+  void updatePauseThreshold(double jitterDeviationNs, double ordersPerSecond) {
+    minPauseNs =
+        PAUSE_DEVIATION_COUNT * jitterDeviationNs + PAUSE_INTERVAL_COUNT * 1e9 / ordersPerSecond;
+  }
+
   /** Reduces the weight of the gaps so far. */
   void decayGaps(long elapsedNs) {
     double retention = 1 / (1 + elapsedNs / TIME_CONSTANT_NS);
     gapSumNs *= retention;
     squareSum *= retention;
+    pauseSumNs *= retention;
+    pauseSquareSum *= retention;
     delaySumNs *= retention;
     orderCount *= retention;
   }
@@ -64,23 +91,30 @@ public final class OrderGaps {
   /**
    * Returns the highest rate, up to {@code ordersPerSecond}, of a Poisson process that has under
    * this jitter at least the measured gaps and at most the measured delays. Stamps that are less
-   * noisy than the probes have shorter delays. Allocates.
+   * noisy than the probes have shorter delays. Excluded pauses raise that limit to the rate between
+   * them. Allocates.
    */
   double estimateSteadyRate(double ordersPerSecond, int[] jitterKnotsNs) {
     double widthNs = (double) jitterKnotsNs[jitterKnotsNs.length - 1] - jitterKnotsNs[0];
     double lowRate = MIN_ARRIVAL_DENSITY / widthNs;
     double highRate = ordersPerSecond / 1e9;
-    if (!(gapSumNs > 0) || highRate < lowRate) {
+    double totalNs = gapSumNs + pauseSumNs;
+    if (!(totalNs > 0) || highRate < lowRate) {
       return ordersPerSecond;
+    }
+    double minDistanceNs = (squareSum + pauseSquareSum) / totalNs / 2;
+    if (pauseSumNs <= MAX_EXCLUDED_PAUSE_SHARE * totalNs) {
+      minDistanceNs = squareSum / gapSumNs / 2;
+      highRate *= totalNs / gapSumNs;
     }
     double stepNs = widthNs / GRID_SIZE;
     double[] excessesNs = computeExcessesNs(jitterKnotsNs, stepNs);
-    if (isRatePossible(highRate, excessesNs, stepNs)) {
-      return ordersPerSecond;
+    if (isRatePossible(highRate, minDistanceNs, excessesNs, stepNs)) {
+      return 1e9 * highRate;
     }
     for (int step = 0; step < BISECTION_COUNT; step++) {
       double rate = Math.sqrt(lowRate * highRate);
-      if (isRatePossible(rate, excessesNs, stepNs)) {
+      if (isRatePossible(rate, minDistanceNs, excessesNs, stepNs)) {
         lowRate = rate;
       } else {
         highRate = rate;
@@ -109,7 +143,8 @@ public final class OrderGaps {
    * With {@code m = rate * excess} and the jitter's distribution function F, the distance is the
    * integral of {@code m exp(-m)}, and the mean delay that of {@code F (1 - exp(-m))}.
    */
-  private boolean isRatePossible(double ratePerNs, double[] excessesNs, double stepNs) {
+  private boolean isRatePossible(
+      double ratePerNs, double minDistanceNs, double[] excessesNs, double stepNs) {
     double lastNs = excessesNs[excessesNs.length - 1];
     double distanceNs = (lastNs + 1 / ratePerNs) * Math.exp(-ratePerNs * lastNs);
     double delayNs = 0;
@@ -119,7 +154,6 @@ public final class OrderGaps {
       distanceNs += stepNs * mean * probability;
       delayNs += (stepNs - (excessesNs[index + 1] - excessesNs[index - 1])) * (1 - probability);
     }
-    return distanceNs >= squareSum / gapSumNs / 2
-        && delayNs <= DELAY_TOLERANCE * delaySumNs / orderCount;
+    return distanceNs >= minDistanceNs && delayNs <= DELAY_TOLERANCE * delaySumNs / orderCount;
   }
 }

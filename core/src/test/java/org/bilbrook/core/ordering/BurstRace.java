@@ -17,9 +17,15 @@ import org.bilbrook.core.clock.WorkerClocks;
  *
  * @param ordersPerSecond the rate of the gateway's other orders
  * @param pauseUs how long before each race the gateway sends none of those
+ * @param dutyCycle when the gateway sends those, independently of the races
  */
 record BurstRace(
-    double jitterUs, int burstLength, double spacingUs, double ordersPerSecond, double pauseUs) {
+    double jitterUs,
+    int burstLength,
+    double spacingUs,
+    double ordersPerSecond,
+    double pauseUs,
+    DutyCycle dutyCycle) {
   private static final int RACE_COUNT = 3_000;
   private static final int WARM_UP_RACE_COUNT = 200;
   private static final int RACES_PER_MODEL = 20;
@@ -28,6 +34,20 @@ record BurstRace(
   private static final long START_NS = 1_800_000_000_000_000_000L;
   private static final int COMPETITOR_COUNT = 5;
   private static final int COMPETITOR_JITTER_NS = 3_000;
+
+  /** For {@code offMs} of each {@code periodMs}, the rate is multiplied by {@code offRateRatio}. */
+  record DutyCycle(long periodMs, long offMs, double offRateRatio) {
+    static final DutyCycle ALWAYS_ON = new DutyCycle(1, 0, 0);
+
+    boolean isOrderSent(SplittableRandom random, long timeNs) {
+      return timeNs / 1_000_000 % periodMs >= offMs || random.nextDouble() < offRateRatio;
+    }
+  }
+
+  BurstRace(
+      double jitterUs, int burstLength, double spacingUs, double ordersPerSecond, double pauseUs) {
+    this(jitterUs, burstLength, spacingUs, ordersPerSecond, pauseUs, DutyCycle.ALWAYS_ON);
+  }
 
   /** The noisy gateway's share of the wins, and that of its racing orders below its median knot. */
   record Result(double winShare, double earlyShare) {}
@@ -80,7 +100,9 @@ record BurstRace(
     for (double offsetNs = random.nextExponential() * 1e9 / ordersPerSecond;
         offsetNs < RACE_INTERVAL_NS - 1e3 * pauseUs;
         offsetNs += random.nextExponential() * 1e9 / ordersPerSecond) {
-      timesNs.addLong(raceNs + (long) offsetNs);
+      if (dutyCycle.isOrderSent(random, raceNs + (long) offsetNs)) {
+        timesNs.addLong(raceNs + (long) offsetNs);
+      }
     }
     timesNs.sort(null);
     return timesNs;

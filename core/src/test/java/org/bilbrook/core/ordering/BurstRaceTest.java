@@ -38,6 +38,32 @@ class BurstRaceTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "500, 6000, 1003, 20, 0",
+    "500, 6000, 1003, 100, 0",
+    "500, 6000, 1003, 300, 0",
+    "500, 6000, 1003, 500, 0",
+    "500, 6000, 1003, 700, 0",
+    "500, 6000, 103, 10, 0",
+    "500, 6000, 103, 50, 0",
+    "500, 6000, 37, 5, 0",
+    "500, 6000, 1003, 100, 0.02",
+    "500, 6000, 103, 50, 0.05",
+    "500, 6000, 103, 50, 0.15",
+    "200, 15000, 1003, 100, 0",
+    "50, 60000, 1003, 100, 0"
+  })
+  void gatewayWithOnOffTrafficWinsItsShare(
+      double jitterUs, double ordersPerSecond, long periodMs, long offMs, double offRateRatio) {
+    var dutyCycle = new BurstRace.DutyCycle(periodMs, offMs, offRateRatio);
+    BurstRace.Result result =
+        new BurstRace(jitterUs, 1, 0, ordersPerSecond, 0, dutyCycle).runRaces(SEED);
+
+    assertTrue(result.winShare() >= 0.08, result.toString());
+    assertTrue(result.winShare() <= (jitterUs < 70 ? 0.3 : 0.2), result.toString());
+  }
+
+  @ParameterizedTest
   @CsvSource({"50, 60000, 200", "500, 6000, 2000", "500, 6000, 4000"})
   void busyGatewayGainsNothingByPausingBeforeRace(
       double jitterUs, double ordersPerSecond, double pauseUs) {
@@ -45,6 +71,12 @@ class BurstRaceTest {
         new BurstRace(jitterUs, 1, 0, ordersPerSecond, pauseUs).runRaces(SEED);
 
     assertTrue(result.winShare() <= 0.3, result.toString());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/dense-traffic-loses-races.md")
+  void gatewayWithVeryDenseTrafficWinsItsShare() {
+    gatewayWithOnOffTrafficWinsItsShare(500, 40_000, 1, 0, 0);
   }
 
   @Test
