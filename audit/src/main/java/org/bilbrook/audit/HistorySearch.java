@@ -109,6 +109,16 @@ public final class HistorySearch implements AutoCloseable {
     return lastEntry.proposalTimeNs + lastEntry.utcOffsetNs;
   }
 
+  /** Returns the time from which no outcome is in an entry before the source's first. */
+  public long getCompleteFromUtcNs() {
+    return getFirstUtcNs() + TIME_MARGIN_NS;
+  }
+
+  /** Returns the time before which no outcome is in an entry after the source's last. */
+  public long getCompleteToUtcNs() {
+    return lastEntry.horizonNs + lastEntry.utcOffsetNs - TIME_MARGIN_NS;
+  }
+
   /** Returns the firms at the end of the history, each at the index of its id. */
   public List<Firm> readFirms() {
     return readFirmsAt(lastCommittedIndex);

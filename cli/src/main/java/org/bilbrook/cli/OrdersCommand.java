@@ -70,7 +70,7 @@ final class OrdersCommand implements Callable<Integer> {
       completeness.checkEnd(
           search.getLastCommittedIndex(),
           search.readNextSequence(),
-          "the CSV may lack outcomes after " + formatTime(search.getLastUtcNs()));
+          "the CSV may lack outcomes after " + formatTime(search.getCompleteToUtcNs()));
       if (inDoubtRowCount > 0) {
         throw new IOException(
             "the last "
@@ -98,8 +98,9 @@ final class OrdersCommand implements Callable<Integer> {
 
   /** Throws if an end of the requested range lies in a part of the log that the source lacks. */
   private void checkTimeRange(HistorySearch search, boolean isCopy) throws IOException {
-    if (search.lacksStart() && timeRange.getFromNs() < search.getFirstUtcNs()) {
-      String problem = source + " lacks the outcomes before " + formatTime(search.getFirstUtcNs());
+    if (search.lacksStart() && timeRange.getFromNs() < search.getCompleteFromUtcNs()) {
+      String problem =
+          source + " lacks the outcomes before " + formatTime(search.getCompleteFromUtcNs());
       if (timeRange.getFromNs() != Long.MIN_VALUE) {
         throw new IOException(
             problem
@@ -110,10 +111,10 @@ final class OrdersCommand implements Callable<Integer> {
     }
     if (isCopy
         && timeRange.getToNs() != Long.MAX_VALUE
-        && timeRange.getToNs() > search.getLastUtcNs()) {
+        && timeRange.getToNs() > search.getCompleteToUtcNs()) {
       throw new IOException(
           "%s ends at %s, so the CSV may be incomplete. Read a replica's data directory, or omit --to"
-              .formatted(source, formatTime(search.getLastUtcNs())));
+              .formatted(source, formatTime(search.getCompleteToUtcNs())));
     }
   }
 

@@ -2,6 +2,7 @@ package org.bilbrook.cli;
 
 import static org.bilbrook.cli.CommandResult.runCommand;
 import static org.bilbrook.cli.CommandResult.runSuccessfully;
+import static org.bilbrook.cli.TimeRangeOptions.formatTime;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -19,6 +20,7 @@ import org.bilbrook.audit.HistorySearch;
 import org.bilbrook.audit.HistorySource;
 import org.bilbrook.audit.LoggedOutcome;
 import org.bilbrook.audit.SequenceRange;
+import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.log.CorruptLogException;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.archive.BatchArchive;
@@ -222,6 +224,37 @@ class IncompleteSourceTest {
     assertTrue(runSuccessfully("orders", log).contains("lacks the outcomes before"));
     assertFails("so the CSV may be incomplete", "orders", export, "--to=2200-01-01T00:00:00");
     runSuccessfully("orders", export, fromOption);
+  }
+
+  /** A later entry may hold an order whose corrected time is a penalty before the last horizon. */
+  @Test
+  void ordersFailsForRangeThatEndsWithinPenaltyOfCopyEnd() throws IOException {
+    Path export = Files.createDirectory(directory.resolve("export"));
+    Files.copy(log.resolve(LogFiles.getSegmentName(0)), export.resolve(LogFiles.getSegmentName(0)));
+    long lastUtcNs;
+    try (var search = new HistorySearch(export)) {
+      lastUtcNs = search.getLastUtcNs();
+    }
+    String toOption = "--to=" + formatTime(lastUtcNs - BoundLimits.MAX_PENALTY_NS + 1);
+
+    assertFails("so the CSV may be incomplete", "orders", export, toOption);
+    String error = runCommand("orders", export, toOption).output();
+    runSuccessfully("orders", export, error.replaceFirst("(?s).*ends at (\\S+),.*", "--to=$1"));
+  }
+
+  @Test
+  void ordersFailsForRangeThatStartsAtFirstRetainedEntry() throws IOException {
+    LogFiles.storeFirstRetainedNumber(new FileDisk(log), 1);
+    Files.delete(log.resolve(LogFiles.getSegmentName(0)));
+    String fromOption;
+    try (var search = new HistorySearch(log)) {
+      fromOption = "--from=" + formatTime(search.getFirstUtcNs());
+    }
+
+    assertFails("so the CSV is incomplete", "orders", log, fromOption);
+    String error = runCommand("orders", log, fromOption).output();
+    runSuccessfully(
+        "orders", log, error.replaceFirst("(?s).*outcomes before (\\S+),.*", "--from=$1"));
   }
 
   private static List<Long> findOutcomeTimesNs(HistorySearch search) {
