@@ -12,6 +12,6 @@ could alternate between late and future stamps beyond its rate limit.
 **The same mistake at a logon.** A worker charged a returning gateway for every sequence number that it had used elsewhere, refused ones included. The other worker's report of the remaining burst
 now replaces that estimate, which remains for a leader that has no report.
 
-**Cost.** A frame of 32 KiB can have 5,400 runs. Short frames could already cause 800,000 runs a second. A frame without a refusal is still one run.
+**Cost.** A frame of 32 KiB can have 5,400 runs. Short frames could already cause 800,000 runs a second. A frame without a refusal is still one run. A flood of such frames [delays other firms](alternating-flood-delays-others.md).
 
 **Test.** `MixedFrameTest`.

@@ -291,7 +291,8 @@ final class SlotCloser {
               && latenessNs
                   <= Math.max(
                       maxWindowNs, window.isDisconnected() ? 0 : settings.maxSharedStallNs());
-      if (!window.isAwaited && canStartHold) {
+      // A logoff in a shared stall must not spend the hold. A connected window starts it on expiry.
+      if (!window.isAwaited && canStartHold && !(window.isDisconnected() && isSharedStall())) {
         canStartHold = false;
         isCutOff = true;
         cutOffEndNs = window.dueNs + settings.silenceTimeoutNs() * 5 / 3;
@@ -306,6 +307,21 @@ final class SlotCloser {
       }
     }
     return closableThroughNs;
+  }
+
+  /** Returns whether several firms have a late window that is connected and misses no replies. */
+  private boolean isSharedStall() {
+    FirmCredit previousCredit = null;
+    for (int index = 0; index < lateWindows.size(); index++) {
+      GatewayWindow window = lateWindows.get(index);
+      if (!window.isDisconnected() && !window.isMissingReplies) {
+        if (previousCredit != null && previousCredit != window.firmCredit) {
+          return true;
+        }
+        previousCredit = window.firmCredit;
+      }
+    }
+    return false;
   }
 
   /** Returns the number of firms with an awaited window among {@code candidates}. */

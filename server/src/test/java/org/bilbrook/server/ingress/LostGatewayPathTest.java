@@ -52,6 +52,38 @@ class LostGatewayPathTest {
   }
 
   @Test
+  void logoffDuringSharedStallKeepsHoldForLaterReset() {
+    setGatewaysPaused(true);
+    fixture.runMilliseconds(20);
+    fixture.gateways.getFirst().network.close();
+    fixture.runMilliseconds(20);
+    setGatewaysPaused(false);
+    fixture.runMilliseconds(3000);
+    fixture.gateways.removeFirst();
+    fixture.gateways.forEach(gateway -> gateway.refusals.clear());
+    for (int index = 1; index < GATEWAY_COUNT; index++) {
+      fixture.simulation.resetConnections("gateway" + 2 * index, "*");
+    }
+    fixture.runMilliseconds(1000);
+
+    assertEquals(0, fixture.countRefusals());
+  }
+
+  @Test
+  void refusesNothingOfResetGatewaysWhenOneOtherIsSilent() {
+    fixture.simulation.partitionOneWay("gateway0", "ingress0");
+    for (int index = 1; index < GATEWAY_COUNT; index++) {
+      fixture.simulation.resetConnections("gateway" + 2 * index, "*");
+    }
+    fixture.runMilliseconds(500);
+    fixture.drainAndVerify();
+
+    for (int index = 1; index < GATEWAY_COUNT; index++) {
+      assertEquals(Map.of(), fixture.gateways.get(2 * index).refusals);
+    }
+  }
+
+  @Test
   void holdsNoSlotWhileOneGatewayReceivesReplies() {
     dropReplies(GATEWAY_COUNT - 1);
     fixture.runMilliseconds(10);
@@ -117,6 +149,12 @@ class LostGatewayPathTest {
     fixture.runMilliseconds(absenceMs);
     gateway.network.setPaused(false);
     return gateway.submitOrder(-(absenceMs - 10) * MILLISECOND_NS);
+  }
+
+  private void setGatewaysPaused(boolean isPaused) {
+    for (int index = 1; index < GATEWAY_COUNT; index++) {
+      fixture.gateways.get(2 * index).network.setPaused(isPaused);
+    }
   }
 
   private void dropReplies(int gatewayCount) {
