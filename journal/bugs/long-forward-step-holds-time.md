@@ -6,6 +6,6 @@ Open. Found by the independent model tester of [the fix for orders that preceded
 
 **Cause.** The wrong events are public, and promise that no later order has an earlier time. That promise and one event a second cannot both hold. The service keeps the first, because engines have closed products by it.
 
-**What is left to try.** The log could hold the true offset beside the raised one, which would repair the audit times. `status` does not report the hold.
+**What is left to try.** A shorter step does the same if the leader changes during it, because each leadership starts a new `UtcOffsetFilter`; a second model tester showed that with a step of 8 s. One filter for each replica would cover it. The log could hold the true offset beside the raised one, which would repair the audit times. `status` does not report the hold.
 
 **Test.** `MarketEventTest.timeEventsContinueAfterRepairOfStepThatLasted`.
