@@ -14,6 +14,7 @@ import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.SegmentReader;
 import org.bilbrook.log.storage.StoredRange;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,16 @@ class LoggedRetentionTest {
   /** Its ages advance only while it runs, so it must not exit before they exceed its limit. */
   @Test
   void followerWithFullDiskRunsUntilReleasedSegmentsExceedItsAgeLimit() {
+    assertFullFollowerReturnsWithinMs(25_000);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/full-follower-waits-for-age.md")
+  void followerWithFullDiskReturnsPromptlyUnderAgeLimit() {
+    assertFullFollowerReturnsWithinMs(5000);
+  }
+
+  private static void assertFullFollowerReturnsWithinMs(long timeoutMs) {
     var settings = new LogSettings(200, 1000, 0, TimeUnit.SECONDS.toNanos(20), 0, "", 1 << 20);
     var cluster = new SimulatedLogCluster(1, 3, settings);
     cluster.replicas.forEach(cluster::startReplica);
@@ -99,7 +110,7 @@ class LoggedRetentionTest {
     cluster.runForMs(25_000);
 
     cluster.startReplica(follower);
-    cluster.runForMs(25_000);
+    cluster.runForMs(timeoutMs);
 
     assertNull(follower.getFailure());
     assertTrue(cluster.getStatus(follower).restored());
