@@ -182,10 +182,12 @@ def check_rolling_upgrade(
     errors = re.findall(r".*(?:FormatException|OutOfBounds).*", logs)
     check(not errors, "no log has a decoding error", errors)
     cluster.run_command("log backup replica-1 old-backup")
-    for source in ("old-backup", "data/replica-3", "old.recording", "new.recording"):
+    for source in ("old-backup", "data/replica-3"):
         cluster.run_command(f"verify {source}")
+    # The certificates of 0.4.0 state no role, so the signers must be named.
     signers = ",".join(cluster.replicas)
-    cluster.run_command(f"verify old.recording --ca acme.credentials --signers {signers}")
+    for source in ("old.recording", "new.recording"):
+        cluster.run_command(f"verify {source} --ca acme.credentials --signers {signers}")
     cluster.run_command("deliveries --summary data/relay-1 data/relay-2")
     refusals = Counter(outcome["reason"] for outcome in outcomes if "sequence" not in outcome)
     check(not refusals, f"none of {len(outcomes)} orders is refused", refusals)
