@@ -91,7 +91,7 @@ class PlantedBugTest {
         "sendNextKey",
         "flush",
         code ->
-            code.loadConstant(2_000_000L)
+            loadWriteDelayNs(code)
                 .invokestatic(
                     ClassDesc.of(LockSupport.class.getName()),
                     "parkNanos",
@@ -126,6 +126,23 @@ class PlantedBugTest {
     assertReportedUnlessHostStalled(report, "clock_flag", "gateway 0 degraded");
     assertReportedUnlessHostStalled(report, "false_flag", "was flagged");
     assertReportedUnlessHostStalled(report, "reported_bound", "both reported bounds");
+  }
+
+  /** Loads 2 ms, or 0 in the warm-up, whose 36,000 writes would use up the start's timeout. */
+  private static CodeBuilder loadWriteDelayNs(CodeBuilder code) {
+    ClassDesc thread = ClassDesc.of(Thread.class.getName());
+    return code.invokestatic(thread, "currentThread", MethodTypeDesc.of(thread))
+        .invokevirtual(thread, "getName", MethodTypeDesc.of(ConstantDescs.CD_String))
+        .loadConstant("warm-up")
+        .invokevirtual(
+            ConstantDescs.CD_String,
+            "equals",
+            MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object))
+        .iconst_1()
+        .ixor()
+        .i2l()
+        .loadConstant(2_000_000L)
+        .lmul();
   }
 
   /** Loads the identifier from the session that is the mutated method's first parameter. */
