@@ -28,6 +28,11 @@ the fastest exchange of each half second, by changing its rate. In `ClockSteerin
 queue of 500 µs, 60 ppm of drift) the error stays under 60 µs. The reported uncertainty is the causal bound, half a round
 trip, which also holds on an asymmetric path.
 
+That bound was first taken for each half second by itself, so one congested half second on one host set it for the whole run: 26 to 38 ms in the full job,
+where the promises about release were then not judged. The clock had not moved; only the evidence was discarded. Each half second is now bounded by every exchange of the run, widened by
+10 ppm of its age, or by 700 ppm for market time, which is steered. With a minute of 30 ms queues, the test's bound is under 1 ms. The exchanges can refute the assumed rate, which then doubles until they agree.
+A separate UDP path for the probes was rejected: it shares the tunnel's queue.
+
 ## What went wrong
 
 Participants first attached their recorder when the start time arrived, two seconds before the first order. In a process

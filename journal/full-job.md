@@ -108,3 +108,8 @@ Steal time rose during the runs, so the screening held only for the first.
 - The gain over raw stamps was 0, because the tunnels' uneven delays exceed the clocks' errors. One run flagged 16 good clocks during a stall.
 
 55 hosts and 2,000 participants were not tried, since 100 hosts do not hold.
+
+## Seventh question
+
+**After the bug fixes of 0.5.0, where does the time go at full size, which thread of a slow edge is saturated, and can true time be known to 2 ms?** One machine has neither the tunnels, nor steal time,
+nor congested paths between clocks. One reduced, profiled run on 100 hosts answers it, after ten of them have checked the scripts.

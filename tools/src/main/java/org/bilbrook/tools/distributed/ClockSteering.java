@@ -7,6 +7,7 @@ import org.apache.commons.math3.optim.nonlinear.scalar.GoalType;
 import org.apache.commons.math3.optim.univariate.BrentOptimizer;
 import org.apache.commons.math3.optim.univariate.SearchInterval;
 import org.apache.commons.math3.optim.univariate.UnivariateObjectiveFunction;
+import org.bilbrook.tools.distributed.ClockErrorBound.Bound;
 import org.bilbrook.tools.load.TrueClock;
 
 /**
@@ -19,14 +20,14 @@ import org.bilbrook.tools.load.TrueClock;
  * See journal/many-machines.md.
  */
 final class ClockSteering {
+  /** The assumed change of the relative rate of two hosts' oscillators within a run. */
+  static final double OSCILLATOR_RATE_ERROR = 10e-6;
+
   private static final long WINDOW_NS = 500_000_000;
   private static final int LOCK_WINDOW_COUNT = 20;
   private static final int FITTED_WINDOW_COUNT = 240;
   private static final double CONVERGENCE_TIME_NS = 5e9;
   private static final double MAX_RATE_CORRECTION = 500e-6;
-
-  /** A bound on the reference's oscillator minus this host's, at a time of this host. */
-  private record Bound(long hostNs, long offsetNs) {}
 
   /** The tightest bounds of one window. */
   private record Window(Bound lower, Bound upper) {}
@@ -35,19 +36,19 @@ final class ClockSteering {
       new Window(new Bound(0, Long.MIN_VALUE), new Bound(0, Long.MAX_VALUE));
 
   private final TrueClock clock;
+  private final ClockErrorBound errorBound;
   private final Deque<Window> windows = new ArrayDeque<>();
   private Bound lower = EMPTY_WINDOW.lower();
   private Bound upper = EMPTY_WINDOW.upper();
-  private long maxLeadNs = Long.MAX_VALUE;
-  private long maxLagNs = Long.MAX_VALUE;
   private long windowStartNs;
   private long previousHostNs;
   private long previousSteeringNs;
   private volatile boolean isLocked;
-  private volatile long uncertaintyNs;
 
-  ClockSteering(TrueClock clock) {
+  /** {@code maxRateError} bounds how the rate of the reference's unsteered readings changes. */
+  ClockSteering(TrueClock clock, double maxRateError) {
     this.clock = clock;
+    errorBound = new ClockErrorBound(maxRateError);
   }
 
   /**
@@ -67,8 +68,6 @@ final class ClockSteering {
     if (oscillatorNs - sendHostNs < upper.offsetNs()) {
       upper = new Bound(sendHostNs, oscillatorNs - sendHostNs);
     }
-    maxLeadNs = Math.min(maxLeadNs, clock.toTrueTimeNs(receiveHostNs) - referenceNs);
-    maxLagNs = Math.min(maxLagNs, referenceNs - clock.toTrueTimeNs(sendHostNs));
     if (receiveHostNs - windowStartNs >= WINDOW_NS) {
       closeWindow();
       if (windows.size() >= LOCK_WINDOW_COUNT) {
@@ -84,9 +83,9 @@ final class ClockSteering {
     return isLocked;
   }
 
-  /** Returns the largest bound on the clock's error in any window since it was locked. */
+  /** Returns a bound on the clock's largest error since it was locked. */
   long getUncertaintyNs() {
-    return uncertaintyNs;
+    return errorBound.computeMaxErrorNs();
   }
 
   private void closeWindow() {
@@ -94,13 +93,8 @@ final class ClockSteering {
     if (windows.size() > FITTED_WINDOW_COUNT) {
       windows.removeFirst();
     }
-    if (isLocked) {
-      uncertaintyNs = Math.max(uncertaintyNs, Math.max(maxLeadNs, maxLagNs));
-    }
     lower = EMPTY_WINDOW.lower();
     upper = EMPTY_WINDOW.upper();
-    maxLeadNs = Long.MAX_VALUE;
-    maxLagNs = Long.MAX_VALUE;
   }
 
   private void steerClock(long hostNs, long steeringNs) {
@@ -121,6 +115,8 @@ final class ClockSteering {
       clock.stepClock(errorNs);
       errorNs = 0;
     }
+    var applied = new Bound(hostNs, clock.toTrueTimeNs(hostNs) - steeringNs - hostNs);
+    errorBound.addWindow(windows.getLast().lower(), windows.getLast().upper(), applied, rate);
     double steeringRate = (double) (steeringNs - previousSteeringNs) / (hostNs - previousHostNs);
     clock.setRateCorrection(
         hostNs,

@@ -96,6 +96,8 @@ public final class Coordinator {
         List<Logons> logons =
             Futures.awaitResult(server.getAllLogons(), Futures.START_TIMEOUT, "the load processes");
         RunPlan plan = createPlan(logons, clock);
+        // The uploads congest this host's link, but no recorded time is that late.
+        var _ = server.getFirstUpload().thenRun(marketTime::close);
         server.publishPlan(plan);
         output.println("Running " + scenario.name() + "; the load processes print the progress");
         Duration runDuration = Duration.ofNanos(scenario.warmupNs() + scenario.durationNs());

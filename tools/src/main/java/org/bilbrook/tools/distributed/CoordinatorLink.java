@@ -60,7 +60,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   private boolean isSummarySent;
 
   CoordinatorLink(InetSocketAddress address, Security security, TrueClock clock) {
-    steering = new ClockSteering(clock);
+    steering = new ClockSteering(clock, ClockSteering.OSCILLATOR_RATE_ERROR);
     var network = new NioNetwork();
     var session = new Session();
     link = new ReconnectingLink(network, address, security, session);

@@ -45,6 +45,7 @@ final class CoordinatorServer implements AutoCloseable {
   private final List<Peer> peers = new ArrayList<>();
   private final CompletableFuture<List<Logons>> allLogons = new CompletableFuture<>();
   private final CompletableFuture<List<Upload>> allUploads = new CompletableFuture<>();
+  private final CompletableFuture<Void> firstUpload = new CompletableFuture<>();
   private final EventLoop eventLoop;
 
   /** Accepts {@code processCount} holders of the admin certificate; files go to a directory. */
@@ -77,6 +78,11 @@ final class CoordinatorServer implements AutoCloseable {
   /** Returns a message for each load process that has ended during the load. */
   List<String> getFailures() {
     return List.copyOf(failures);
+  }
+
+  /** Completes when the load has drained, and the first recording begins to arrive. */
+  CompletableFuture<Void> getFirstUpload() {
+    return firstUpload;
   }
 
   /** Completes when every load process has sent its results or has ended. */
@@ -225,6 +231,7 @@ final class CoordinatorServer implements AutoCloseable {
       if (!FILE_NAME.matcher(name).matches()) {
         throw new IOException("invalid name of a recording: " + name);
       }
+      firstUpload.complete(null);
       fileOutput.close();
       files.add(directory.resolve(index + "-" + name));
       fileOutput = Files.newOutputStream(files.getLast());

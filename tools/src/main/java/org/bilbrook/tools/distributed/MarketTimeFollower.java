@@ -21,6 +21,9 @@ final class MarketTimeFollower implements AutoCloseable {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(10);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
 
+  /** The reference's fastest slew, plus that of a replica that approaches it. */
+  private static final double MAX_MARKET_TIME_SLEW = 700e-6;
+
   private final AdminClient adminClient;
   private final List<NodeConfig> replicas;
   private final ClockSteering steering;
@@ -31,7 +34,7 @@ final class MarketTimeFollower implements AutoCloseable {
   MarketTimeFollower(ClusterConfig cluster, TrueClock clock) throws IOException {
     adminClient = AdminClient.open(cluster);
     replicas = cluster.getNodes(NodeRole.REPLICA);
-    steering = new ClockSteering(clock);
+    steering = new ClockSteering(clock, MAX_MARKET_TIME_SLEW);
     thread = Thread.ofPlatform().name("market-time").daemon().start(this::probeReplicas);
   }
 

@@ -14,7 +14,7 @@ class ClockSteeringTest {
   @CsvSource({"300000, 300000, 60000", "100000, 500000, 260000"})
   void boundsItsErrorOnAnyPath(long uplinkNs, long downlinkNs, long maxErrorNs) {
     var clock = new TrueClock();
-    var steering = new ClockSteering(clock);
+    var steering = new ClockSteering(clock, ClockSteering.OSCILLATOR_RATE_ERROR);
     var random = new SplittableRandom(1);
     long startHostNs = System.nanoTime();
     long startReferenceNs = clock.toTrueTimeNs(startHostNs) + 40_000_000;
@@ -41,7 +41,7 @@ class ClockSteeringTest {
   @Test
   void followsSteeredReferenceButNotCongestion() {
     var clock = new TrueClock();
-    var steering = new ClockSteering(clock);
+    var steering = new ClockSteering(clock, ClockSteering.OSCILLATOR_RATE_ERROR);
     var random = new SplittableRandom(2);
     long startHostNs = System.nanoTime();
     long largestErrorNs = 0;
@@ -61,5 +61,35 @@ class ClockSteeringTest {
     }
 
     assertTrue(largestErrorNs <= 100_000, "error " + largestErrorNs);
+  }
+
+  /** Both legs queue for 30 ms from 20 s to 80 s, and the reference's rate changes at 50 s. */
+  @ParameterizedTest
+  @CsvSource({"0, 1000000", "8e-6, 1200000", "-90e-6, 10000000"})
+  void boundsItsErrorAcrossCongestion(double rateChange, long maxUncertaintyNs) {
+    var clock = new TrueClock();
+    var steering = new ClockSteering(clock, ClockSteering.OSCILLATOR_RATE_ERROR);
+    var random = new SplittableRandom(3);
+    long startHostNs = System.nanoTime();
+    long largestErrorNs = 0;
+
+    for (long sendNs = 0; sendNs < 82_000_000_000L; sendNs += 10_000_000) {
+      long legNs = sendNs > 20_000_000_000L && sendNs < 80_000_000_000L ? 30_500_000 : 500_000;
+      long arrivalNs = sendNs + legNs + (long) (500_000 * random.nextExponential());
+      long receiveNs = arrivalNs + legNs + (long) (500_000 * random.nextExponential());
+      long referenceNs =
+          1_800_000_000_000_000_000L
+              + (long) (arrivalNs * (1 + 25e-6))
+              + (long) (Math.max(0, arrivalNs - 50_000_000_000L) * rateChange);
+      steering.addExchange(startHostNs + sendNs, referenceNs, 0, startHostNs + receiveNs);
+      if (steering.isLocked()) {
+        long errorNs = Math.abs(clock.toTrueTimeNs(startHostNs + arrivalNs) - referenceNs);
+        largestErrorNs = Math.max(largestErrorNs, errorNs);
+      }
+    }
+
+    long uncertaintyNs = steering.getUncertaintyNs();
+    assertTrue(largestErrorNs <= uncertaintyNs, largestErrorNs + " exceeds " + uncertaintyNs);
+    assertTrue(uncertaintyNs <= maxUncertaintyNs, "uncertainty " + uncertaintyNs);
   }
 }
