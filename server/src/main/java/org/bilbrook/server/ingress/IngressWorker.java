@@ -285,6 +285,8 @@ public final class IngressWorker implements Agent {
     FirmRegistry latestRegistry = config.firmRegistry().get();
     if (latestRegistry != registry) {
       registry = latestRegistry;
+      // A refusal cites the rate limit that is in force when it is appended.
+      sessions.getSessions().forEach(session -> admission.flushDeferredRefusals(session, nowNs));
       sessions.applyRegistry(registry, nowNs);
       standbys.applyRegistry(registry);
       confirmationLimits.applyRegistry(registry);

@@ -72,18 +72,12 @@ final class LoadShedder {
         || (!hasResultCapacity() && session.resultBytesSincePause >= RESULT_QUANTUM_LENGTH);
   }
 
-  /** Counts {@code length} bytes that {@code session} offers, and returns whether they fit. */
+  /** Counts {@code length} bytes that would enter the backlog, and returns whether they may. */
   boolean admitBytes(GatewaySession session, int length) {
     if (!session.handover.isResending()) {
       session.load.recordDemand(length);
     }
     return session.load.admitBytes(length, byteLimit, exemptBacklogBytes);
-  }
-
-  /** Counts {@code length} further bytes that an admitted frame has added to the backlog. */
-  void chargeBytes(GatewaySession session, int length) {
-    session.load.recordDemand(length);
-    session.load.chargeBytes(length, exemptBacklogBytes);
   }
 
   /** Returns whether {@code session} offers more than an overload leaves it. */

@@ -18,6 +18,7 @@ final class OrderAdmission {
 
   private final UnsafeBuffer flooredRecords =
       new UnsafeBuffer(new byte[GatewayMessages.MAX_FRAME_LENGTH]);
+  private final RunSplitter runs = new RunSplitter(this::findRefusalReason);
   private final FragmentQueue fragments;
   private final SlotCloser closer;
   private final LoadShedder shedder;
@@ -79,27 +80,26 @@ final class OrderAdmission {
       long marketTimeNs,
       long readDelayNs) {
     nowNs = receiveTimeNs;
-    // Each run costs the leader work and memory, so consecutive refusals for overload share one.
-    if (shedder.isFull()
-        || !shedder.admitBytes(session, frame.recordsLength + FragmentWriter.RUN_HEADER_LENGTH)) {
+    // Each run costs the leader work and memory, so a flood's consecutive refusals share one. They
+    // add nothing to the backlog, and so are no demand.
+    isLimitedToCancels = session.firm.isSuspended();
+    if (shedder.isFull()) {
       deferRefusals(session, frame.orderCount, RefusalReason.OVERLOADED);
       return;
     }
-    isLimitedToCancels = session.firm.isSuspended();
-    boolean isBlocked =
-        isLimitedToCancels && (frame.flags == 0 || !session.firm.access().allowsCancels());
-    if (session.rangeCheck.isPending(marketClock) && !isBlocked) {
+    if (isLimitedToCancels && (frame.flags == 0 || !session.firm.access().allowsCancels())) {
+      deferRefusals(session, frame.orderCount, RefusalReason.SUSPENDED);
+      return;
+    }
+    if (session.rangeCheck.isPending(marketClock)) {
       // If this node's clock has jumped, the session ends first and the gateway resends the orders.
       deferRefusals(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
       return;
     }
-    appendDeferredRefusals(session);
-    if (isBlocked) {
-      refuseOrders(session, frame.orderCount, RefusalReason.SUSPENDED);
-      return;
-    }
     if (session.estimator.getStatus().isBeyondWindow()) {
-      refuseOrders(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
+      if (admitBytes(session, frame, FragmentWriter.RUN_HEADER_LENGTH)) {
+        refuseOrders(session, frame.orderCount, RefusalReason.CLOCK_OUT_OF_RANGE);
+      }
       return;
     }
 
@@ -133,10 +133,19 @@ final class OrderAdmission {
         marketTimeNs - readDelayNs - Math.max(maxWindowNs, session.window.getUsualWaitNs());
     backlogStartNs = Math.min(session.backlogStartNs, session.window.workerStallStartNs);
     long tokenCount = session.limits.getOrderTokenCount(nowNs);
-    if (tokenCount >= frame.orderCount
-        && !isLimitedToCancels
-        && findRefusalReason(frame.minTimeOffsetNs) == null
-        && findRefusalReason(frame.maxTimeOffsetNs) == null) {
+    boolean isSingleRun =
+        tokenCount >= frame.orderCount
+            && !isLimitedToCancels
+            && findRefusalReason(frame.minTimeOffsetNs) == null
+            && findRefusalReason(frame.maxTimeOffsetNs) == null;
+    int length =
+        isSingleRun
+            ? frame.recordsLength + FragmentWriter.RUN_HEADER_LENGTH
+            : runs.measureRuns(frame, tokenCount);
+    if (length > 0 && !admitBytes(session, frame, length)) {
+      return;
+    }
+    if (isSingleRun) {
       acceptOrders(
           session,
           frame,
@@ -147,9 +156,18 @@ final class OrderAdmission {
           frame.maxTimeOffsetNs);
       session.limits.chargeFrame(frame.orderCount, frame.orderCount, nowNs);
     } else {
-      session.limits.chargeFrame(
-          frame.orderCount, splitIntoRuns(session, frame, tokenCount), nowNs);
+      appendRuns(session, frame, tokenCount);
     }
+  }
+
+  /** Returns whether runs of {@code length} bytes may follow. Otherwise refuses {@code frame}. */
+  private boolean admitBytes(GatewaySession session, Frame frame, int length) {
+    if (!shedder.admitBytes(session, length)) {
+      deferRefusals(session, frame.orderCount, RefusalReason.OVERLOADED);
+      return false;
+    }
+    appendDeferredRefusals(session);
+    return true;
   }
 
   /**
@@ -253,56 +271,31 @@ final class OrderAdmission {
     return timeNs > latestTimeNs ? RefusalReason.CLOCK_OUT_OF_RANGE : null;
   }
 
-  /**
-   * Decides the orders one by one, groups equal decisions, and returns how many of {@code
-   * tokenCount} tokens of the rate limit they took. An accepted order takes one. So does a run that
-   * is refused for its stamps directly after another refused run, which bounds the leader's work.
-   */
-  private int splitIntoRuns(GatewaySession session, Frame frame, long tokenCount) {
-    DirectBuffer buffer = frame.buffer;
-    int position = frame.recordsOffset;
-    int index = 0;
-    int takenCount = 0;
-    boolean isAfterRefusal = false;
-    while (index < frame.orderCount) {
-      RefusalReason reason = findRefusalReason(buffer, position);
-      boolean needsToken = reason == null || (isAfterRefusal && reason != RefusalReason.SUSPENDED);
-      if (needsToken && takenCount == tokenCount) {
-        break;
-      }
-      int runOffset = position;
-      int firstIndex = index;
-      long endIndex =
-          reason == null
-              ? index + Math.min(frame.orderCount - index, tokenCount - takenCount)
-              : frame.orderCount;
-      int minOffsetNs = Integer.MAX_VALUE;
-      int maxOffsetNs = Integer.MIN_VALUE;
-      for (; index < endIndex && findRefusalReason(buffer, position) == reason; index++) {
-        int timeOffsetNs = OrderRecord.getTimeOffsetNs(buffer, position);
-        minOffsetNs = Math.min(minOffsetNs, timeOffsetNs);
-        maxOffsetNs = Math.max(maxOffsetNs, timeOffsetNs);
-        position += OrderRecord.getRecordLength(buffer, position);
-      }
-      int count = index - firstIndex;
+  /** Decides the orders one by one, with {@code tokenCount} tokens of the rate limit. */
+  private void appendRuns(GatewaySession session, Frame frame, long tokenCount) {
+    runs.startFrame(frame, tokenCount);
+    while (runs.advanceRun(frame)) {
+      RefusalReason reason = runs.reason;
       if (reason == null) {
-        takenCount += count;
         acceptOrders(
-            session, frame, count, runOffset, position - runOffset, minOffsetNs, maxOffsetNs);
+            session,
+            frame,
+            runs.orderCount,
+            runs.offset,
+            runs.length,
+            runs.minTimeOffsetNs,
+            runs.maxTimeOffsetNs);
       } else {
-        takenCount += needsToken ? 1 : 0;
         if (reason == RefusalReason.WINDOW_CLOSED && session.hasWatermark) {
-          session.estimator.observeRefusedOrder(frame.baseStampNs + maxOffsetNs);
+          session.estimator.observeRefusedOrder(frame.baseStampNs + runs.maxTimeOffsetNs);
         }
-        refuseOrders(session, count, reason);
-      }
-      isAfterRefusal = reason != null;
-      if (firstIndex > 0) {
-        shedder.chargeBytes(session, FragmentWriter.RUN_HEADER_LENGTH);
+        refuseOrders(session, runs.orderCount, reason);
       }
     }
-    refuseOrders(session, frame.orderCount - index, RefusalReason.RATE_LIMITED);
-    return takenCount;
+    if (runs.remainingCount > 0) {
+      deferRefusals(session, runs.remainingCount, RefusalReason.RATE_LIMITED);
+    }
+    session.limits.chargeFrame(frame.orderCount, runs.takenTokenCount, nowNs);
   }
 
   private void acceptOrders(

@@ -30,14 +30,10 @@ final class SessionLoad {
     if (backlogBytes + length > exemptBacklogBytes && chargedBytes >= byteLimit) {
       return false;
     }
-    chargeBytes(length, exemptBacklogBytes);
-    return true;
-  }
-
-  /** A frame can hold several periods' orders, so its excess is charged to the following ones. */
-  void chargeBytes(int length, long exemptBacklogBytes) {
     backlogBytes += length;
+    // A frame can hold several periods' orders, so its excess is charged to the following ones.
     chargedBytes += backlogBytes > exemptBacklogBytes ? length : 0;
+    return true;
   }
 
   double getDemandBytesPerNs() {

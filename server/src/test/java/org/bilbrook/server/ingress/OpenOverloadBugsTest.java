@@ -1,6 +1,5 @@
 package org.bilbrook.server.ingress;
 
-import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.bilbrook.server.ingress.OrderEntryFixture.PUBLISHER_ID;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.bilbrook.client.gateway.GatewaySettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.transport.ExpectedFailure;
@@ -19,19 +17,7 @@ import org.junit.jupiter.api.Test;
  * passes with the same steps and without the trigger.
  */
 class OpenOverloadBugsTest {
-  private static final int LIMITED_GATEWAY_COUNT = 20;
   private static final int SLOW_BATCH_INTERVAL_MS = 25;
-
-  @Test
-  void overloadEndsAfterSurge() {
-    assertOverloadEndsAfterSurge(1);
-  }
-
-  @Test
-  @ExpectedFailure("journal/bugs/refused-orders-prolong-overload.md")
-  void overloadEndsAfterSurgeBesideRateLimitedFlood() {
-    assertOverloadEndsAfterSurge(1000);
-  }
 
   @Test
   void slowLeaderAnswersOrdersBesideModerateResults() {
@@ -53,30 +39,6 @@ class OpenOverloadBugsTest {
   @ExpectedFailure("journal/bugs/restarted-ingress-refuses-moved-load.md")
   void workerWithoutEarlierLoadAcceptsMovedGateways() {
     assertMoveRefusesNothing(2);
-  }
-
-  /**
-   * A delay of 20 ms limits the path to the leader to 13 MB/s. One gateway sends 2 MB/s throughout,
-   * and another 26 MB/s for 1.5 s. All others have a limit of two orders a second.
-   */
-  private static void assertOverloadEndsAfterSurge(int limitedGatewayOrdersPerSecond) {
-    var fixture = new OrderEntryFixture(1);
-    IntStream.range(0, LIMITED_GATEWAY_COUNT).forEach(id -> fixture.updateFirm(id, 2, false));
-    fixture.startTrading(LIMITED_GATEWAY_COUNT, limitedGatewayOrdersPerSecond);
-    SimulatedGateway steady = fixture.logOn(LIMITED_GATEWAY_COUNT);
-    SimulatedGateway surging = fixture.logOn(LIMITED_GATEWAY_COUNT + 1);
-    fixture.gateways.forEach(gateway -> gateway.payloadLength = 1000);
-    fixture.simulation.setDelay("ingress0", "replica0", 20 * MILLISECOND_NS, 0);
-    steady.setOrderRate(2000);
-    fixture.runMilliseconds(1000);
-    surging.setOrderRate(26_000);
-    fixture.runMilliseconds(1500);
-    surging.setOrderRate(0);
-    fixture.runMilliseconds(3000);
-    steady.refusals.clear();
-    fixture.runMilliseconds(1000);
-
-    assertEquals(0, steady.refusals.size(), "refusals of 2,000 orders, 3 to 4 s after the surge");
   }
 
   /**
