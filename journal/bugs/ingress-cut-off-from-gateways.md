@@ -45,7 +45,7 @@ Firms gain nothing new, because each of these signs needs all of a worker's firm
 **Cost.** At a worker with four firms, a logoff delays the market by up to `max_window`, as a silent gateway does. If all its gateways log off within that time, the market waits 250 ms, at most once a minute.
 
 **One logoff spent the budget.** An independent model tester killed one client during a shared stall of 80 ms. Its window expired after `max_window`, the other gateways counted as lost because they were late, and the hold started.
-A reset of all connections 3 s later then refused about 700 orders. A disconnected window now starts no hold while two other firms are only late; their own windows start it if the stall lasts.
+A reset of all connections 3 s later then refused about 700 orders. A disconnected window now starts no hold [while most firms are only late](late-firms-suppress-hold.md); their own windows start it if the stall lasts.
 The disconnected gateway then gets no handover. `logoffDuringSharedStallKeepsHoldForLaterReset` failed first.
 
 **Not covered.** [Resets that only the gateways see](reset-seen-only-by-gateways.md).

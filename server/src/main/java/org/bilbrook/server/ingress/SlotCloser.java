@@ -3,6 +3,7 @@ package org.bilbrook.server.ingress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.agrona.collections.ArrayListUtil;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.bilbrook.protocol.FragmentWriter;
@@ -278,6 +279,7 @@ final class SlotCloser {
         areAllLost
             && drainTimeNs >= nextCutOffNs
             && countFirms(windows) >= MIN_CONGESTED_FIRM_COUNT;
+    boolean isSharedStall = canStartHold && isSharedStall(lateFirmCount);
     long closableThroughNs = punctualThroughNs;
     for (int index = 0; index < lateWindows.size(); index++) {
       GatewayWindow window = lateWindows.get(index);
@@ -292,7 +294,7 @@ final class SlotCloser {
                   <= Math.max(
                       maxWindowNs, window.isDisconnected() ? 0 : settings.maxSharedStallNs());
       // A logoff in a shared stall must not spend the hold. A connected window starts it on expiry.
-      if (!window.isAwaited && canStartHold && !(window.isDisconnected() && isSharedStall())) {
+      if (!window.isAwaited && canStartHold && !(window.isDisconnected() && isSharedStall)) {
         canStartHold = false;
         isCutOff = true;
         cutOffEndNs = window.dueNs + settings.silenceTimeoutNs() * 5 / 3;
@@ -309,28 +311,28 @@ final class SlotCloser {
     return closableThroughNs;
   }
 
-  /** Returns whether several firms have a late window that is connected and misses no replies. */
-  private boolean isSharedStall() {
-    FirmCredit previousCredit = null;
-    for (int index = 0; index < lateWindows.size(); index++) {
-      GatewayWindow window = lateWindows.get(index);
-      if (!window.isDisconnected() && !window.isMissingReplies) {
-        if (previousCredit != null && previousCredit != window.firmCredit) {
-          return true;
-        }
-        previousCredit = window.firmCredit;
-      }
-    }
-    return false;
+  /**
+   * Returns whether most of {@code lateFirmCount} firms, and at least two, have a late window that
+   * is connected and misses no replies.
+   */
+  private boolean isSharedStall(long lateFirmCount) {
+    int stalledFirmCount =
+        countFirms(lateWindows, window -> !window.isDisconnected() && !window.isMissingReplies);
+    return stalledFirmCount > Math.max(1, lateFirmCount / 2);
   }
 
   /** Returns the number of firms with an awaited window among {@code candidates}. */
   private int countFirms(List<GatewayWindow> candidates) {
+    return countFirms(candidates, _ -> true);
+  }
+
+  private int countFirms(List<GatewayWindow> candidates, Predicate<GatewayWindow> filter) {
     scanNumber++;
     int firmCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
-      FirmCredit credit = candidates.get(index).firmCredit;
-      if (candidates.get(index).isAwaited && credit.countedInScan != scanNumber) {
+      GatewayWindow window = candidates.get(index);
+      FirmCredit credit = window.firmCredit;
+      if (window.isAwaited && credit.countedInScan != scanNumber && filter.test(window)) {
         credit.countedInScan = scanNumber;
         firmCount++;
       }

@@ -53,11 +53,11 @@ class LostGatewayPathTest {
 
   @Test
   void logoffDuringSharedStallKeepsHoldForLaterReset() {
-    setGatewaysPaused(true);
+    setGatewaysPaused(1, GATEWAY_COUNT, true);
     fixture.runMilliseconds(20);
     fixture.gateways.getFirst().network.close();
     fixture.runMilliseconds(20);
-    setGatewaysPaused(false);
+    setGatewaysPaused(1, GATEWAY_COUNT, false);
     fixture.runMilliseconds(3000);
     fixture.gateways.removeFirst();
     fixture.gateways.forEach(gateway -> gateway.refusals.clear());
@@ -79,6 +79,24 @@ class LostGatewayPathTest {
     fixture.drainAndVerify();
 
     for (int index = 1; index < GATEWAY_COUNT; index++) {
+      assertEquals(Map.of(), fixture.gateways.get(2 * index).refusals);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 100", "2, 15", "3, 100"})
+  void refusesNothingOfResetGatewaysWhenOthersAreLate(int lateCount, int pauseMs) {
+    setGatewaysPaused(0, lateCount, true);
+    fixture.runMilliseconds(2);
+    for (int index = lateCount; index < GATEWAY_COUNT; index++) {
+      fixture.simulation.resetConnections("gateway" + 2 * index, "*");
+    }
+    fixture.runMilliseconds(pauseMs);
+    setGatewaysPaused(0, lateCount, false);
+    fixture.runMilliseconds(500);
+    fixture.drainAndVerify();
+
+    for (int index = lateCount; index < GATEWAY_COUNT; index++) {
       assertEquals(Map.of(), fixture.gateways.get(2 * index).refusals);
     }
   }
@@ -151,8 +169,8 @@ class LostGatewayPathTest {
     return gateway.submitOrder(-(absenceMs - 10) * MILLISECOND_NS);
   }
 
-  private void setGatewaysPaused(boolean isPaused) {
-    for (int index = 1; index < GATEWAY_COUNT; index++) {
+  private void setGatewaysPaused(int fromIndex, int toIndex, boolean isPaused) {
+    for (int index = fromIndex; index < toIndex; index++) {
       fixture.gateways.get(2 * index).network.setPaused(isPaused);
     }
   }
