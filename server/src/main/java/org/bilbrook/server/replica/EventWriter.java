@@ -1,7 +1,6 @@
 package org.bilbrook.server.replica;
 
 import org.agrona.MutableDirectBuffer;
-import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.merge.OrderMerger;
 import org.bilbrook.server.replica.state.AnnouncedState;
 import org.bilbrook.server.replica.state.HaltCause;
@@ -15,10 +14,10 @@ final class EventWriter implements OrderMerger.EventSource {
   private final UtcOffsetFilter utcOffsets;
   private boolean isLogConfirmed;
 
-  EventWriter(ReplicatedState state, HaltSwitch halt, MarketClock clock) {
+  EventWriter(ReplicatedState state, HaltSwitch halt, UtcOffsetFilter utcOffsets) {
     this.state = state;
     this.halt = halt;
-    utcOffsets = new UtcOffsetFilter(clock);
+    this.utcOffsets = utcOffsets;
     announced = state.getAnnouncedState().copyState();
   }
 

@@ -97,6 +97,7 @@ final class Leadership {
       Sequencer.Services services,
       ModelUpdater models,
       TopologyLog topology,
+      UtcOffsetFilter utcOffsets,
       SequencerCounters counters,
       MutableDirectBuffer entryBuffer,
       long nowNs) {
@@ -129,7 +130,7 @@ final class Leadership {
             services.orderingExecutor(),
             new ResultLabeler(
                 state.getStreams().copyTable(), state::resolveRecipient, services.random()));
-    events = new EventWriter(state, halt, services.marketClock());
+    events = new EventWriter(state, halt, utcOffsets);
     merger.setEventSource(events);
     verifiedClock = new VerifiedClock(services.marketClock());
     state.getSplitTieSeed().ifPresent(merger::continueSplitTie);

@@ -95,6 +95,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   private final SequencerCounters counters = new SequencerCounters();
   private final ModelUpdater models;
   private final TopologyLog topology;
+  private final UtcOffsetFilter utcOffsets;
   private final UnsafeBuffer entryBuffer = new UnsafeBuffer(new byte[Limits.MAX_ENTRY_LENGTH]);
   private final EntryView entry = new EntryView();
   private final List<SourceHandler> handlers = new ArrayList<>();
@@ -135,6 +136,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     isTopologyCurrent = liveTopology == null;
     this.outcomeQueries = outcomeQueries;
     this.services = services;
+    utcOffsets = new UtcOffsetFilter(services.marketClock());
     rollbackDetector = new RollbackDetector(services.log());
     models = new ModelUpdater(services.modelExecutor(), services.settings().modelIntervalNs());
     nextHeartbeatNs = getNowNs();
@@ -171,6 +173,7 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       workCount += current.releaseEntries();
     }
     if (nowNs - nextHeartbeatNs >= 0) {
+      utcOffsets.trackOffset();
       sendHeartbeats(nowNs);
     }
     return workCount + outcomeQueries.sendReplies();
@@ -216,7 +219,16 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     models.onLeadershipGained();
     leadership =
         new Leadership(
-            term, identity, state, services, models, topology, counters, entryBuffer, nowNs);
+            term,
+            identity,
+            state,
+            services,
+            models,
+            topology,
+            utcOffsets,
+            counters,
+            entryBuffer,
+            nowNs);
     rollbackDetector.resetProcessedReports();
     limitRestorePoint(leadership.getHaltSwitch());
     publishState();

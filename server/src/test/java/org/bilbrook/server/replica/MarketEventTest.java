@@ -80,6 +80,37 @@ class MarketEventTest {
   }
 
   @Test
+  void timeEventsContinueAfterRepairOfStepDuringElection() {
+    startTrading();
+    tradeForMs(600);
+    fixture.utcOffsetNs = 3_600_000 * MILLISECOND_NS;
+    fixture.reelectLeader(200);
+    fixture.awaitResumption();
+    source.reportObservedCommit(1, 0);
+    tradeForMs(2000);
+    fixture.utcOffsetNs = 0;
+    int eventCount = checkTimeEvents();
+
+    tradeForMs(1600);
+
+    assertTrue(checkTimeEvents() >= eventCount + 3);
+    readEntries().forEach(entry -> assertEquals(0, entry.getUtcOffsetNs()));
+  }
+
+  @Test
+  void filtersForwardStepAfterUtcHasPassedEarlierStep() {
+    source.reportObservedCommit(1, 0);
+    fixture.runMilliseconds(600);
+    fixture.utcOffsetNs = -2000 * MILLISECOND_NS;
+    fixture.runMilliseconds(33_000);
+
+    fixture.utcOffsetNs = 0;
+    fixture.runMilliseconds(2000);
+
+    assertEquals(-2000 * MILLISECOND_NS, readEntries().getLast().getUtcOffsetNs());
+  }
+
+  @Test
   @ExpectedFailure("journal/bugs/long-forward-step-holds-time.md")
   void timeEventsContinueAfterRepairOfStepThatLasted() {
     source.reportObservedCommit(1, 0);

@@ -43,6 +43,7 @@ final class SequencerFixture implements BatchDistributor {
 
   private final HostMarketClock marketClock;
   private SimulatedNetwork network;
+  private InetSocketAddress address;
   private long committedBatchNumber;
   private long releasedBatchNumber;
 
@@ -79,9 +80,17 @@ final class SequencerFixture implements BatchDistributor {
     }
     log.poll(sequencer);
     network = simulation.createNetwork("replica" + term);
-    var address = InetSocketAddress.createUnresolved("replica" + term, 1);
+    address = InetSocketAddress.createUnresolved("replica" + term, 1);
     network.listen(address, Security.PLAIN, sequencer::acceptSource);
     simulation.addAgent(network, sequencer);
+    sources.forEach(source -> source.resume(address, term));
+  }
+
+  /** Elects the same process again, after it has been a follower for {@code durationMs}. */
+  void reelectLeader(int durationMs) {
+    sequencer.onLeadershipLost();
+    runMilliseconds(durationMs);
+    long term = log.startTerm(log.getDeliveredCount());
     sources.forEach(source -> source.resume(address, term));
   }
 
