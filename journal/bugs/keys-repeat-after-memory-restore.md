@@ -18,7 +18,7 @@ stays ahead for three of the leader's updates, and a log that ends before it doe
 | The JDK's `NativePRNG` | It buffers the kernel's bytes for up to 100 ms |
 | **A system call for each draw** | 743 to 973 ns for 16 bytes against the DRBG's 641 to 772, in three rounds of 300,000 draws on a busy machine. A batch takes about four |
 
-**What remains.** If a majority of the replicas resume together and keep their leader, a witness that connects only after the log has outgrown its commit [sees no divergence](memory-restore-keeps-leadership.md).
+**What remains.** A witness that connects later needs [fingerprints](memory-restore-keeps-leadership.md).
 TLS keys of connections that are open in the snapshot are the JDK's.
 
 **Tests.** `KernelRandomTest`, `ResultLabelerTest` and `WitnessStoreTest.receiptThatStaysAheadOfItsOwnLeadershipIsReported`.

@@ -1,19 +1,26 @@
-# Open: a leader that resumes from a snapshot of its memory hides its lost commits
+# A leader that resumed from a snapshot of its memory hid its lost commits
 
-Found by a model's review of the code's assumptions, together with [repeated keys](keys-repeat-after-memory-restore.md). No virtual machine was available, so it was shown only in a simulation.
+Fixed. Found by a model's review of the code's assumptions, together with [repeated keys](keys-repeat-after-memory-restore.md). No virtual machine was available, so the bug and the fix were shown only in simulations.
 
-**Symptom.** A leader and a majority of the replicas resume together, and the orders since the snapshots are lost. A witness that connects only after the log has outgrown its commit stops nothing.
+**Symptom.** A leader and a majority of the replicas resume together, and the orders since the snapshots are lost. A witness that connected only after the log had outgrown its commit stopped nothing.
 
-**Cause.** A [lineage](../rollback-witnesses.md) identifies a commit by its leadership and index. The resumed leader keeps its leadership, so both histories have the same lineage.
+**Cause.** A [lineage](../rollback-witnesses.md) identified a commit by its leadership and index. The resumed leader keeps its leadership, so both histories had the same lineage.
 
-**Attempts.** A witness that connects earlier does stop the market, which a receipt did not before. For the rest, these options were considered and none was built:
+**Fix.** A witnessed commit also has the *fingerprint* of its entry: a hash of the first 512 bytes, which include the proposal's time in nanoseconds. Each replica reads the entry at that index
+(`CommitAuditor`), and treats a commit with another fingerprint as one of an unknown leadership. The existing rules then stop the market and lower `kept_sequence`.
+A witness keeps each reported commit, and each receipt that it has not seen from a leader, until the leader has sent 100 more updates (`RetainedCommits`).
 
-| Option | Obstacle |
+| Option | Verdict |
 |---|---|
 | A new leadership identifier every second | The 1,024 spans of a lineage would last for 17 minutes |
-| A new identifier after a jump of the clock | A resumed guest need not see a jump, and its first commits precede its time daemon's correction |
-| The feed's running hash in each witnessed commit | It would find every case. The judge must read the hash at any earlier index, also after retention, and lineages, receipts and witness files need new versions |
+| A new identifier after a jump of the clock, or a lost connection | A resumed guest need not see a jump, and its first commits precede either sign |
+| Hashes at growing distances in the replica's memory | A short lost history falls between two of them |
+| Read the entry on the control thread | A hung disk would stop the heartbeats and `status` |
+| Withhold the registry until the entry is read | A firm could delay every revocation by presenting old receipts |
+| **Read it on a thread of its own, and stop the market afterwards** | The market can trade for one more check interval of 50 ms, plus the read |
 
-Do not resume replicas from snapshots of their memory. To go back, use `log restore`.
+**Cost.** The leader hashes at most 512 bytes of each entry. A witness writes a second file with each change, and a receipt has 11 more characters. All are trailing fields or new files, so no format level is needed.
 
-**Test.** `RollbackDetectorTest.lateWitnessRevealsLeaderThatResumedFromMemorySnapshot`, an expected failure.
+**What remains.** A commit cannot be checked after retention has deleted its entry, or if a node of 0.4.0 has passed it on. The fork is not located within its leadership, so `kept_sequence` is that leadership's start.
+
+**Tests.** `RollbackDetectorTest.lateWitnessRevealsLeaderThatResumedFromMemorySnapshot`, `ForkedLeadershipTest`, and `RolledBackLogTest.keptSequenceExcludesForkedLeadership`.

@@ -32,11 +32,13 @@
   <sbe:message name="LineageReport" id="6" description="Subscriber to every replica: before RegistrySubscription, and whenever it has added a lineage">
     <data name="lineages" id="1" type="bytes" description="In the order in which their epochs began"/>
     <data name="sites" id="2" type="bytes" description="Absent before 0.5.0. The site of each epoch, or -1 for one that the sender has seen at the address of the receiver"/>
+    <data name="fingerprints" id="3" type="bytes" description="Absent before 0.5.0. Of the lineages' last entries"/>
   </sbe:message>
 
   <sbe:message name="LineageUpdate" id="7" description="Leader to subscriber, every 50 ms while it commits">
     <field name="epoch" id="2" type="int64" description="As in RegistryUpdate"/>
     <field name="siteId" id="3" type="int64" description="Absent before 0.5.0"/>
+    <field name="fingerprint" id="4" type="int64" description="Absent before 0.5.0. Of the lineage's last entry"/>
     <data name="lineage" id="1" type="bytes" description="Only the last span if the connection's previous update had the same leadership"/>
   </sbe:message>
 

@@ -22,6 +22,7 @@ import org.bilbrook.server.replica.metrics.PublisherStatus;
 import org.bilbrook.server.replica.metrics.SequencerCounters;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
+import org.bilbrook.server.replica.state.CommitAuditor;
 import org.bilbrook.server.replica.state.HaltCause;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
@@ -90,6 +91,10 @@ public final class ReplicaService {
     listenForSources(context, network, sequencer);
     context.getPeerTable().addConnectionCheck(sequencer::isIngressConnected);
     context.startEventLoop("sequencer", network, IdlePolicy.LOW_LATENCY, List.of(sequencer));
+    context.scheduleDiskTask(
+        "commit-auditor",
+        CommitAuditor.CHECK_INTERVAL_NS,
+        sequencer.getCommitAuditor()::checkPendingCommits);
     registerMonitoring(context, sequencer);
     return sequencer;
   }

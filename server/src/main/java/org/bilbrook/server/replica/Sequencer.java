@@ -46,6 +46,7 @@ import org.bilbrook.server.replica.metrics.SequencerCounters;
 import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.session.SourceLink;
 import org.bilbrook.server.replica.session.SourceManager;
+import org.bilbrook.server.replica.state.CommitAuditor;
 import org.bilbrook.server.replica.state.HaltCause;
 import org.bilbrook.server.replica.state.LeadershipIdentity;
 import org.bilbrook.server.replica.state.ReplicatedState;
@@ -197,7 +198,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       counters.modelCount.incrementAndGet();
     }
     if (leadership != null) {
-      leaderCommit = new LeaderCommit(identity.publicEpoch(), state.getLineage());
+      long fingerprint = CommitAuditor.computeFingerprint(buffer, offset, length);
+      leaderCommit =
+          new LeaderCommit(identity.publicEpoch(), state.getLineage().withFingerprint(fingerprint));
       publishCommittedHash();
       leadership.onEntryApplied(index, entry);
     }
@@ -360,6 +363,10 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   /** Returns the latest measurements of the ingresses, or none on a follower. Thread-safe. */
   public List<NodeReport> getIngressReports() {
     return counters.ingressReports;
+  }
+
+  CommitAuditor getCommitAuditor() {
+    return rollbackDetector.getAuditor();
   }
 
   SequencerCounters getCounters() {

@@ -8,7 +8,6 @@ import java.util.List;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.Lineage.Span;
 import org.bilbrook.server.replica.state.RollbackDetector;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,7 +85,6 @@ class RollbackDetectorTest {
    * Two fixtures with one seed are a leader and its resumed snapshot, until their inputs differ.
    */
   @Test
-  @ExpectedFailure("journal/bugs/memory-restore-keeps-leadership.md")
   void lateWitnessRevealsLeaderThatResumedFromMemorySnapshot() {
     var original = new SequencerFixture(1, 1);
     var resumed = new SequencerFixture(1, 1);
@@ -101,6 +99,17 @@ class RollbackDetectorTest {
     resumed.reportLineages("relay-1", lostCommit);
 
     assertTrue(resumed.log.hasLostCommit);
+  }
+
+  @Test
+  void commitThatRetentionHasDeletedIsNoFork() {
+    var fixture = new SequencerFixture(1, 1);
+    Lineage commit = fixture.getLineage();
+    fixture.logOn(fixture.sources.getFirst(), 0);
+    fixture.log.firstRetainedEntry = fixture.log.committed.size() - 1;
+
+    assertTrue(fixture.reportLineages("relay-1", commit));
+    assertFalse(fixture.log.hasLostCommit);
   }
 
   @Test

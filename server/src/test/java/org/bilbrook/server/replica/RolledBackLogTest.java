@@ -47,6 +47,21 @@ class RolledBackLogTest {
     assertEquals(2, getKeptSequence());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 6", "2, 2"})
+  void keptSequenceExcludesForkedLeadership(long fingerprintMask, long expectedSequence) {
+    fixture.logOn(source, 1);
+    commitOrders(1, 2);
+    Lineage commit = fixture.getLineage();
+    commitOrders(1, 2);
+    fixture.forceRecovery();
+
+    fixture.reportLineages(
+        "relay-1", commit.withFingerprint(commit.fingerprint() ^ fingerprintMask));
+
+    assertEquals(expectedSequence, getKeptSequence());
+  }
+
   @Test
   void keptSequenceExcludesOrdersAfterRollbackToEndedEpoch() {
     commitOrdersAfterRollback();

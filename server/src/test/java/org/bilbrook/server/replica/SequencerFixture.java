@@ -116,6 +116,7 @@ final class SequencerFixture implements BatchDistributor {
   /** Delivers the report of a node, and returns whether the log has all of its commits. */
   boolean reportLineages(String witnessName, Lineage... lineages) {
     boolean isVerified = sequencer.verifyLineages(witnessName, List.of(lineages));
+    sequencer.getCommitAuditor().checkPendingCommits();
     runMilliseconds(10);
     return isVerified;
   }

@@ -123,7 +123,9 @@ final class AdminCodec {
     var encoder = new LineageReportEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
     encoder.putLineages(bytes, 0, bytes.length);
     byte[] sites = LineageCodec.encodeSites(lineages);
-    return connection.send(output, 0, encoder.putSites(sites, 0, sites.length).limit());
+    byte[] fingerprints = LineageCodec.encodeFingerprints(lineages);
+    encoder.putSites(sites, 0, sites.length).putFingerprints(fingerprints, 0, fingerprints.length);
+    return connection.send(output, 0, encoder.limit());
   }
 
   /** Decodes the {@code LineageReport} of the last {@link #readHeader}. */
@@ -131,8 +133,12 @@ final class AdminCodec {
     LineageReportDecoder report = readBody(new LineageReportDecoder());
     List<Lineage> lineages =
         LineageCodec.decodeLineages(ByteBuffer.wrap(readBytes(report::wrapLineages)));
+    if (report.limit() < input.capacity()) {
+      lineages = LineageCodec.applySites(lineages, ByteBuffer.wrap(readBytes(report::wrapSites)));
+    }
     return report.limit() < input.capacity()
-        ? LineageCodec.applySites(lineages, ByteBuffer.wrap(readBytes(report::wrapSites)))
+        ? LineageCodec.applyFingerprints(
+            lineages, ByteBuffer.wrap(readBytes(report::wrapFingerprints)))
         : lineages;
   }
 
@@ -144,7 +150,7 @@ final class AdminCodec {
   boolean sendLineageUpdate(Connection connection, long epoch, Lineage lineage) {
     byte[] bytes = LineageCodec.encodeLineage(lineage);
     var encoder = new LineageUpdateEncoder().wrapAndApplyHeader(output, 0, headerEncoder);
-    encoder.epoch(epoch).siteId(lineage.siteId());
+    encoder.epoch(epoch).siteId(lineage.siteId()).fingerprint(lineage.fingerprint());
     return connection.send(output, 0, encoder.putLineage(bytes, 0, bytes.length).limit());
   }
 

@@ -64,11 +64,7 @@ final class LineagePublisher {
     boolean isContinuation = sent != null && sent.hasSameLeadership(lineage);
     if (!lineage.equals(sent)
         && codec.sendLineageUpdate(
-            subscriber,
-            epoch,
-            isContinuation
-                ? new Lineage(List.of(), lineage.lastSpan(), lineage.siteId())
-                : lineage)) {
+            subscriber, epoch, isContinuation ? lineage.withEarlierSpans(List.of()) : lineage)) {
       sentLineages.put(subscriber, lineage);
     }
   }

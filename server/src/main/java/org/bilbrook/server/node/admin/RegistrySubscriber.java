@@ -212,6 +212,9 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
   private void onLineageUpdate(Connection connection, LineageUpdateDecoder update) {
     recordEpoch(connection, update.epoch());
     Lineage lineage = LineageCodec.decodeLineage(AdminCodec.readBytes(update::wrapLineage));
+    if (codec.hasField(LineageUpdateDecoder.fingerprintEncodingOffset())) {
+      lineage = lineage.withFingerprint(update.fingerprint());
+    }
     lineagesByConnection.merge(
         connection,
         codec.hasField(LineageUpdateDecoder.siteIdEncodingOffset())
@@ -219,7 +222,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
             : lineage,
         (previous, next) ->
             next.hasSameLeadership(previous)
-                ? new Lineage(previous.earlierSpans(), next.lastSpan(), next.siteId())
+                ? next.withEarlierSpans(previous.earlierSpans())
                 : next);
   }
 
@@ -258,10 +261,11 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
 
   private void sendReport(ReconnectingLink link) {
     Connection connection = link.getConnection();
+    if (connection == null) {
+      return;
+    }
     List<Lineage> lineages = witness.createReport(formatAddress(link));
-    if (connection != null
-        && !lineages.isEmpty()
-        && !codec.sendLineageReport(connection, lineages)) {
+    if (!lineages.isEmpty() && !codec.sendLineageReport(connection, lineages)) {
       connection.close("the replica does not read lineage reports");
     }
   }

@@ -11,8 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param earlierSpans oldest first; all versions of one leadership's lineage share the list
  * @param siteId of the last span's epoch. An epoch ends only those of its own site, so a copy of
  *     the cluster does not end the original's
+ * @param fingerprint of the last entry, or {@link #NO_FINGERPRINT}. It tells apart the histories of
+ *     a leader and of its resumed memory snapshot, which have the same leadership
  */
-public record Lineage(List<Span> earlierSpans, Span lastSpan, long siteId) {
+public record Lineage(List<Span> earlierSpans, Span lastSpan, long siteId, long fingerprint) {
+  public static final long NO_FINGERPRINT = 0;
+
   /** The site of an epoch whose leaders precede 0.5.0. */
   public static final long UNKNOWN_SITE_ID = 0;
 
@@ -42,7 +46,7 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan, long siteId) {
 
   /** Creates a lineage of an unknown site. */
   public Lineage(List<Span> earlierSpans, Span lastSpan) {
-    this(earlierSpans, lastSpan, UNKNOWN_SITE_ID);
+    this(earlierSpans, lastSpan, UNKNOWN_SITE_ID, NO_FINGERPRINT);
   }
 
   static Lineage fromSpans(List<Span> spans) {
@@ -62,11 +66,30 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan, long siteId) {
     return new Lineage(
         earlierSpans,
         new Span(lastSpan.epoch, lastSpan.leadershipId, lastIndex, nextSequence),
-        siteId);
+        siteId,
+        NO_FINGERPRINT);
   }
 
   public Lineage withSiteId(long newSiteId) {
-    return new Lineage(earlierSpans, lastSpan, newSiteId);
+    return new Lineage(earlierSpans, lastSpan, newSiteId, fingerprint);
+  }
+
+  public Lineage withFingerprint(long newFingerprint) {
+    return new Lineage(earlierSpans, lastSpan, siteId, newFingerprint);
+  }
+
+  public Lineage withEarlierSpans(List<Span> spans) {
+    return new Lineage(spans, lastSpan, siteId, fingerprint);
+  }
+
+  public boolean hasFingerprint() {
+    return fingerprint != NO_FINGERPRINT;
+  }
+
+  /** Returns this lineage with its last span under a leadership that no log has. */
+  public Lineage createFork() {
+    var span = new Span(lastSpan.epoch, fingerprint, lastSpan.lastIndex, lastSpan.nextSequence);
+    return new Lineage(earlierSpans, span, siteId, NO_FINGERPRINT);
   }
 
   public boolean hasKnownSite() {
@@ -91,6 +114,11 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan, long siteId) {
       span = earlierSpans.getFirst();
     }
     return span != null && other.getLastIndex() <= span.lastIndex;
+  }
+
+  /** Like {@link #coversLineage}, and false unless both end in the same epoch. */
+  public boolean coversInEpoch(Lineage other) {
+    return getEpoch() == other.getEpoch() && coversLineage(other);
   }
 
   /** Returns the last span of the longest prefix that provably is common, or null. */
@@ -139,7 +167,7 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan, long siteId) {
             distance < SUMMARY_DISTANCE_BASE ? distance + 1 : distance * SUMMARY_DISTANCE_BASE;
       }
     }
-    return fromSpans(selected).withSiteId(siteId);
+    return fromSpans(selected).withSiteId(siteId).withFingerprint(fingerprint);
   }
 
   public boolean hasSameLeadership(Lineage other) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates and authenticates commit receipts: {@code VERSION.KEY_ID.CONTENT}. The content is the
  * hash of the replicas' addresses in the issuer's cluster file, a lineage's summary and, since
- * 0.5.0, its site, under AES key wrap (RFC 3394). It is encrypted because its last span can
- * describe a batch that is not released yet. Thread-safe.
+ * 0.5.0, its site and fingerprint, under AES key wrap (RFC 3394). It is encrypted because its last
+ * span can describe a batch that is not released yet. Thread-safe.
  */
 public final class ReceiptKey {
   public static final int LENGTH = 32;
@@ -54,10 +54,11 @@ public final class ReceiptKey {
     byte[] summary = LineageCodec.encodeLineage(lineage.createSummary());
     long siteId = lineage.hasKnownSite() ? lineage.siteId() : fileSiteId;
     byte[] content =
-        ByteBuffer.allocate(2 * Long.BYTES + summary.length)
+        ByteBuffer.allocate(3 * Long.BYTES + summary.length)
             .putLong(fileSiteId)
             .put(summary)
             .putLong(siteId)
+            .putLong(lineage.fingerprint())
             .array();
     try {
       return prefix
@@ -84,6 +85,9 @@ public final class ReceiptKey {
       long issuerSiteId = plaintext.getLong();
       Lineage lineage = LineageCodec.readLineage(plaintext);
       long siteId = plaintext.hasRemaining() ? plaintext.order(BIG_ENDIAN).getLong() : issuerSiteId;
+      if (plaintext.hasRemaining()) {
+        lineage = lineage.withFingerprint(plaintext.getLong());
+      }
       return issuerSiteId == fileSiteId || siteId == fileSiteId
           ? lineage
           : lineage.withSiteId(siteId);

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.log.storage.ChecksummedFile;
 import org.bilbrook.server.node.witness.Lineage.Span;
@@ -41,6 +42,9 @@ public final class WitnessFile {
    * A UTF-8 line for each site: its identifier and its replicas' addresses, separated by spaces.
    */
   private static final String ADDRESSES_FILE_NAME = "replicas";
+
+  /** The fingerprints of the lineages, which 0.4.0 cannot read in {@link #FILE_NAME} either. */
+  private static final String FINGERPRINTS_FILE_NAME = "fingerprints";
 
   private static final int COMMIT_LENGTH = 3 * Long.BYTES;
 
@@ -76,9 +80,10 @@ public final class WitnessFile {
       if (disk == null) {
         disk = diskFactory.get();
         store.addEarlierAddresses(loadAddresses(disk));
-        store.addEarlierLineages(loadLineages(disk));
+        storedLineages = loadLineages(disk);
+        store.addEarlierLineages(storedLineages);
       }
-      List<Lineage> lineages = store.getLineages();
+      List<Lineage> lineages = store.listEvidence();
       Map<Long, Set<String>> addresses = store.copyAddressesBySiteId();
       // A lineage without its site would end the epochs of every site, so the sites come first.
       byte[] sites = LineageCodec.encodeSites(lineages);
@@ -90,7 +95,12 @@ public final class WitnessFile {
         ChecksummedFile.storeBody(disk, ADDRESSES_FILE_NAME, encodeAddresses(addresses));
         storedAddresses = addresses;
       }
-      if (!lineages.equals(storedLineages)) {
+      if (hasCommitFile || !lineages.equals(storedLineages)) {
+        // A crash between the two writes leaves the previous lineages, which need theirs.
+        List<Lineage> allLineages =
+            Stream.concat(lineages.stream(), storedLineages.stream()).toList();
+        ChecksummedFile.storeBody(
+            disk, FINGERPRINTS_FILE_NAME, LineageCodec.encodeFingerprints(allLineages));
         ChecksummedFile.storeBody(disk, FILE_NAME, LineageCodec.encodeLineages(lineages));
         storedLineages = lineages;
       }
@@ -125,7 +135,9 @@ public final class WitnessFile {
       var span = new Span(epoch, Lineage.UNIDENTIFIED_LEADERSHIP_ID, index, Long.MAX_VALUE);
       lineages.add(new Lineage(List.of(), span));
     }
-    return LineageCodec.applySites(lineages, ChecksummedFile.loadBody(source, SITES_FILE_NAME));
+    return LineageCodec.applyFingerprints(
+        LineageCodec.applySites(lineages, ChecksummedFile.loadBody(source, SITES_FILE_NAME)),
+        ChecksummedFile.loadBody(source, FINGERPRINTS_FILE_NAME));
   }
 
   private static byte[] encodeAddresses(Map<Long, Set<String>> addressesBySiteId) {

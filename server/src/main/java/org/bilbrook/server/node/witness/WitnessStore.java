@@ -46,6 +46,8 @@ public final class WitnessStore {
 
   private final Map<Long, Set<String>> addressesBySiteId = new HashMap<>();
 
+  private final RetainedCommits retainedCommits = new RetainedCommits();
+
   private @Nullable Lineage latest;
   private volatile List<Lineage> lineages = List.of();
   private volatile Consumer<Lineage> commitListener = _ -> {};
@@ -55,6 +57,11 @@ public final class WitnessStore {
   /** Returns the lineages in the order in which their epochs began. */
   public List<Lineage> getLineages() {
     return lineages;
+  }
+
+  /** Returns the lineages, and the covered commits that the replicas may not have checked. */
+  synchronized List<Lineage> listEvidence() {
+    return retainedCommits.mergeLineages(lineages);
   }
 
   /** Returns how many lineages were added that did not merely continue a stored one. */
@@ -71,7 +78,8 @@ public final class WitnessStore {
    * there, whichever site its own log has: that log may precede a restore at new addresses.
    */
   public synchronized List<Lineage> createReport(String address) {
-    return lineages.stream()
+    retainedCommits.recordReport(lineages);
+    return listEvidence().stream()
         .map(
             it ->
                 getReplicaAddresses(it).contains(address)
@@ -119,12 +127,13 @@ public final class WitnessStore {
    */
   public void recordCommit(Lineage lineage) {
     synchronized (this) {
-      if (latest != null && coversInEpoch(latest, lineage)) {
+      if (latest != null && latest.coversInEpoch(lineage)) {
         return;
       }
       latest = lineage;
       addLineage(lineage, lineage.getEpoch());
       commitCount++;
+      retainedCommits.recordCommit(lineage);
       undecidedReceiptsByLeadershipId.values().removeIf(it -> tryDecideReceipt(it, lineage));
     }
     commitListener.accept(lineage);
@@ -135,6 +144,7 @@ public final class WitnessStore {
     if (latest != null && tryAddContradiction(receipt, latest)) {
       return ReceiptVerdict.CONTRADICTING;
     }
+    retainIfCovered(receipt);
     undecidedReceiptsByLeadershipId.merge(
         receipt.lastSpan().leadershipId(),
         new UndecidedReceipt(receipt, commitCount),
@@ -167,6 +177,15 @@ public final class WitnessStore {
     earlierLineages.forEach(it -> insertLineage(merged, it, it.getEpoch()));
     laterLineages.forEach(it -> insertLineage(merged, it, it.getEpoch()));
     lineages = List.copyOf(merged);
+    earlierLineages.forEach(this::retainIfCovered);
+  }
+
+  /** Only the replicas can tell whether a covered commit is of a fork of its leadership. */
+  private void retainIfCovered(Lineage lineage) {
+    if (lineages.stream().anyMatch(it -> it.coversInEpoch(lineage))
+        && retainedCommits.tryRetainUnknown(lineage)) {
+      additionCount++;
+    }
   }
 
   /**
@@ -175,7 +194,8 @@ public final class WitnessStore {
    */
   private boolean tryDecideReceipt(UndecidedReceipt undecided, Lineage current) {
     Lineage receipt = undecided.lineage;
-    if (coversInEpoch(current, receipt) || tryAddContradiction(receipt, current)) {
+    retainIfCovered(receipt);
+    if (current.coversInEpoch(receipt) || tryAddContradiction(receipt, current)) {
       return true;
     }
     if (receipt.getEpoch() != current.getEpoch()
@@ -216,21 +236,17 @@ public final class WitnessStore {
 
   /** Inserts {@code lineage} after those of {@code precedingEpoch}, or else at the end. */
   private void insertLineage(List<Lineage> target, Lineage lineage, long precedingEpoch) {
-    if (target.stream().anyMatch(it -> coversInEpoch(it, lineage))) {
+    if (target.stream().anyMatch(it -> it.coversInEpoch(lineage))) {
       return;
     }
     int lastIndex = target.stream().map(Lineage::getEpoch).toList().lastIndexOf(precedingEpoch);
     target.add(lastIndex < 0 ? target.size() : lastIndex + 1, lineage);
-    if (!target.removeIf(it -> !it.equals(lineage) && coversInEpoch(lineage, it))) {
+    if (!target.removeIf(it -> !it.equals(lineage) && lineage.coversInEpoch(it))) {
       additionCount++;
     }
     if (target.stream().mapToLong(Lineage::getEpoch).distinct().count() > MAX_EPOCH_COUNT) {
       long oldestEpoch = target.getFirst().getEpoch();
       target.removeIf(it -> it.getEpoch() == oldestEpoch);
     }
-  }
-
-  private static boolean coversInEpoch(Lineage lineage, Lineage other) {
-    return lineage.getEpoch() == other.getEpoch() && lineage.coversLineage(other);
   }
 }

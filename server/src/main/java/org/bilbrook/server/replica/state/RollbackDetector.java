@@ -19,6 +19,7 @@ public final class RollbackDetector {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackDetector.class);
 
   private final ReplicatedLog log;
+  private final CommitAuditor auditor;
   private final Map<String, List<Lineage>> reportsByWitness = new ConcurrentHashMap<>();
 
   /** The witnesses whose reports {@link #limitRestorePoint} has not seen. */
@@ -28,6 +29,11 @@ public final class RollbackDetector {
 
   public RollbackDetector(ReplicatedLog log) {
     this.log = log;
+    auditor = new CommitAuditor(log, () -> appliedLineage, this::onFork);
+  }
+
+  public CommitAuditor getAuditor() {
+    return auditor;
   }
 
   public void setAppliedLineage(Lineage lineage) {
@@ -39,11 +45,13 @@ public final class RollbackDetector {
    * later epoch of its site has ended it. A commit counts as lost only once the log is delivered
    * beyond its index, so lag is never a loss. Until then it only keeps a shorter log from leading.
    */
-  public boolean verifyReport(String witnessName, List<Lineage> report) {
-    recordReport(witnessName, report);
+  public boolean verifyReport(String witnessName, List<Lineage> lineages) {
+    recordReport(witnessName, lineages);
     // Read before appliedLineage, which then includes every entry below this position.
     long deliveredPosition = log.getDeliveredPosition();
     Lineage applied = appliedLineage;
+    // Called after that read, so that each lineage that applied covers has its check requested.
+    List<Lineage> report = resolveReport(witnessName, lineages);
     // After a snapshot of an earlier release, the lineage is unknown until the next entry.
     long decidedIndex =
         applied.equals(Lineage.EMPTY) ? 0 : Math.max(applied.getLastIndex(), deliveredPosition - 1);
@@ -73,12 +81,13 @@ public final class RollbackDetector {
    * <p>A restore can erase both the addition and the removal of a node whose key is lost. Such a
    * node knows no leadership of the new epoch, so a report without one stops nothing.
    */
-  public boolean verifyNonMemberReport(String witnessName, List<Lineage> report) {
+  public boolean verifyNonMemberReport(String witnessName, List<Lineage> lineages) {
     Lineage applied = appliedLineage;
+    List<Lineage> report = removeImpliedLineages(lineages, applied);
     long epoch = applied.getEpoch();
     if (report.stream().noneMatch(it -> it.sharesLeadership(applied, epoch))) {
       if (report.stream().anyMatch(it -> it.sharesLeadership(applied, it.getEpoch()))) {
-        recordReport(witnessName, report);
+        recordReport(witnessName, lineages);
       }
       return true;
     }
@@ -91,7 +100,7 @@ public final class RollbackDetector {
                     && !it.coversLineage(applied))) {
       reportLoss(witnessName, epoch);
     }
-    return verifyReport(witnessName, report);
+    return verifyReport(witnessName, lineages);
   }
 
   /** Makes the next {@link #limitRestorePoint} use all reports. */
@@ -107,9 +116,39 @@ public final class RollbackDetector {
       changedWitnessNames.remove(name);
       limited =
           limited.limitToCommonPrefix(
-              appliedLineage, Objects.requireNonNull(reportsByWitness.get(name)));
+              appliedLineage,
+              resolveReport(name, Objects.requireNonNull(reportsByWitness.get(name))));
     }
     return limited;
+  }
+
+  private List<Lineage> resolveReport(String witnessName, List<Lineage> report) {
+    return removeImpliedLineages(
+        report.stream().map(it -> auditor.resolveFork(witnessName, it)).toList(), appliedLineage);
+  }
+
+  /**
+   * Removes the lineages that {@code applied} lacks and a longer one of {@code report} covers. They
+   * are summaries, which could understate the common prefix.
+   */
+  private static List<Lineage> removeImpliedLineages(List<Lineage> report, Lineage applied) {
+    return report.stream()
+        .filter(
+            it ->
+                applied.coversLineage(it)
+                    || report.stream()
+                        .noneMatch(
+                            other ->
+                                other.getLastIndex() > it.getLastIndex()
+                                    && other.coversInEpoch(it)))
+        .toList();
+  }
+
+  private void onFork(String witnessName, Lineage lineage) {
+    resetProcessedReports();
+    if (lineage.getEpoch() == log.getEpoch()) {
+      reportLoss(witnessName, lineage.getEpoch());
+    }
   }
 
   private void recordReport(String witnessName, List<Lineage> report) {

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.transport.MemoryDisk;
@@ -38,6 +39,32 @@ class WitnessStoreTest {
 
     assertEquals(List.of(LOST, ROLLED_BACK), store.getLineages());
     assertEquals(2, store.getAdditionCount());
+  }
+
+  @Test
+  void reportedCommitIsKeptUntilLeaderHasContinued() {
+    Lineage reported = COPIED.withFingerprint(7);
+    store.recordCommit(reported);
+    store.createReport("replica-1:1");
+
+    for (int count = 1; count <= RetainedCommits.RETENTION_COMMIT_COUNT; count++) {
+      assertEquals(reported, store.listEvidence().getFirst());
+      store.recordCommit(COPIED.withEnd(100 + count, 3).withFingerprint(100 + count));
+    }
+
+    assertEquals(store.getLineages(), store.listEvidence());
+  }
+
+  @Test
+  void coveredReceiptIsReportedOnlyIfItsFingerprintIsNew() {
+    store.recordCommit(COPIED.withFingerprint(7));
+    store.recordCommit(LOST.withFingerprint(8));
+    int additionCount = store.getAdditionCount();
+
+    Stream.of(7, 9, 9).map(COPIED::withFingerprint).forEach(store::recordReceipt);
+
+    assertEquals(additionCount + 1, store.getAdditionCount());
+    assertEquals(List.of(COPIED.withFingerprint(9), LOST.withFingerprint(8)), store.listEvidence());
   }
 
   @Test
