@@ -1,4 +1,4 @@
-# Open: a publisher's flood delays other firms' orders without limit
+# A publisher's flood delayed other firms' orders without limit
 
 Found by an independent model tester of the limits, on real processes of 0.4.0. It defeats [the limit on queued results](publisher-burst.md).
 
@@ -10,7 +10,17 @@ So the horizon gains about 3 ms for each batch, while a batch of results takes o
 
 In simulation the wait grows without limit only if the leader polls the publisher's worker first, which refills the backlog before the other is read. In the opposite order it stayed under 0.5 s.
 
-**Fix.** None was attempted.
+The limit of 2 MiB for each worker had the same mistake at the ingress: it is a length, and a slow leader takes 11 batches for it, times the number of workers with a publisher.
+A fragment is unresolved until its results are, so the orders of that worker counted as a backlog for that long. With four publishers, the simulation refused 1,323 of them.
 
-**Test.** `OpenOverloadBugsTest.slowLeaderAnswersOrdersBesideResultFlood`, an expected failure, in which an order has waited 2.4 s after a flood of 3 s. Virtual time does not pass while results are labelled, so the test sets the duration of a batch.
-Its control, with the same slow leader and 20,000 results a second, passes.
+**Fix.**
+
+- Results, and the finished runs that the ring holds behind them, are no backlog, so they pause no source. Each batch takes the due orders, and up to 4,096 results or 192 KiB. A batch that leaves results behind counts as full, so the next follows at once.
+- `ResultWindow` limits a worker's unresolved results to 128 KiB plus those that the leader has resolved in an order's round trip and 30 ms. The order's round trip keeps a backlog of orders from starving the publisher.
+  Only 60 ms of that backlog count, since on a slow link or disk the results cause it.
+- [A result in one of many topics costs less](../private-results.md#the-cost-of-a-result).
+
+**Cost.** After a pause, a publisher's window starts at 128 KiB instead of 2 MiB, and about doubles in each round trip.
+
+**Test.** `ResultFloodTest` has one to four publishers, at the trader's worker and at others, with payloads of 16 and 1,000 bytes. Virtual time does not pass while results are labelled, so it sets the duration of a batch to 25 ms.
+Before the fix, orders waited 0.5 to 1.6 s or were refused in four cases, and the worker retained 3.7 and 9.6 MB in the other two. Now they wait under 150 ms, and the batches stay 90% full of results.

@@ -59,6 +59,7 @@ final class FragmentQueue implements Backlog {
   private long sealedLength;
   private long resolvedLength;
   private long unresolvedResultLength;
+  private long resolvedResultLength;
   private long lastSealedClosedThroughNs;
 
   FragmentQueue() {
@@ -103,6 +104,10 @@ final class FragmentQueue implements Backlog {
   /** Returns the length of the results in the open fragment and the unresolved ones. */
   long getUnresolvedResultLength() {
     return unresolvedResultLength;
+  }
+
+  long getResolvedResultLength() {
+    return resolvedResultLength;
   }
 
   /** Returns the memory of the sealed, unresolved fragments. */
@@ -191,6 +196,7 @@ final class FragmentQueue implements Backlog {
       retainedBytes -= fragment.getRetainedBytes();
       resolvedLength += fragment.length - fragment.resultLength;
       unresolvedResultLength -= fragment.resultLength;
+      resolvedResultLength += fragment.resultLength;
       fragment.resultLength = 0;
       if (free.size() < MAX_FREE_COUNT && !fragment.isOversized()) {
         free.addLast(fragment);

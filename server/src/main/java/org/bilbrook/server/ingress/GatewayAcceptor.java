@@ -54,7 +54,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
   private final SessionTable sessions;
   private final StandbyTable standbys;
   private final FrameReceiver frames;
-  private final LoadShedder shedder;
+  private final ResultWindow results;
   private final LeaseRenewalReceiver renewals;
   private final ReplyWriter replies;
   private final IngressMonitor monitor;
@@ -69,7 +69,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       SessionTable sessions,
       StandbyTable standbys,
       FrameReceiver frames,
-      LoadShedder shedder,
+      ResultWindow results,
       LeaseRenewalReceiver renewals,
       ReplyWriter replies,
       IngressMonitor monitor) {
@@ -79,7 +79,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
     this.sessions = sessions;
     this.standbys = standbys;
     this.frames = frames;
-    this.shedder = shedder;
+    this.results = results;
     this.renewals = renewals;
     this.replies = replies;
     this.monitor = monitor;
@@ -375,7 +375,7 @@ final class GatewayAcceptor implements Acceptor, ConnectionHandler {
       }
       frames.onStreamMessage(session, buffer, offset, length, receiveTimeNs);
       // Results are never refused, so a publisher gets backpressure instead.
-      if (session.isPublisher() && shedder.shouldPausePublisher(session)) {
+      if (session.isPublisher() && results.shouldPausePublisher(session)) {
         session.isReadPaused = true;
         session.resultBytesSincePause = 0;
         connection.setReadEnabled(false);

@@ -66,6 +66,7 @@ public final class IngressWorker implements Agent {
   private final SlotCloser closer;
   private final CatchUpTracker catchUp;
   private final LoadShedder shedder;
+  private final ResultWindow results;
   private final FrameIntervalController controller;
   private final FramePacer pacer;
   private final ReplyWriter replies;
@@ -110,6 +111,7 @@ public final class IngressWorker implements Agent {
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
     catchUp = new CatchUpTracker(nowNs);
     shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
+    results = new ResultWindow(fragments, shedder, maxRetainedBytes, nowNs);
     controller = new FrameIntervalController(config.settings(), nowNs);
     pacer = new FramePacer(config.settings(), nowNs);
     var progress = new LeaderProgress();
@@ -145,7 +147,7 @@ public final class IngressWorker implements Agent {
             sessions,
             standbys,
             frames,
-            shedder,
+            results,
             new LeaseRenewalReceiver(config.firmRegistry(), leader),
             replies,
             monitor);
@@ -313,7 +315,7 @@ public final class IngressWorker implements Agent {
     outcomeQueries.retryQueries(nowNs);
     List<GatewaySession> openSessions = sessions.getSessions();
     catchUp.checkProgress(fragments.getBacklogAgeNs(nowNs), nowNs);
-    shedder.setSpaceExhausted(leader.isSpaceExhausted());
+    updateResultWindow(nowNs);
     shedder.startPeriod(openSessions, computeBaseDelayNs(nowNs), nowNs);
     updatePace(openSessions, nowNs);
     if (fragments.getBacklogAgeNs(nowNs) > MAX_CONFIRMATION_DELAY_NS) {
@@ -334,6 +336,15 @@ public final class IngressWorker implements Agent {
               fragments.getRetainedBytes(),
               nowNs);
     }
+  }
+
+  private void updateResultWindow(long nowNs) {
+    results.setSpaceExhausted(leader.isSpaceExhausted());
+    long orderDelayNs =
+        marketClock.isSynchronized()
+            ? marketClock.toMarketTimeNs(nowNs) - leader.getObservedHorizonNs()
+            : 0;
+    results.startPeriod(computeBaseDelayNs(nowNs), orderDelayNs, nowNs);
   }
 
   /** Returns the time from an order's arrival to its outcome without a queue. */
@@ -383,7 +394,7 @@ public final class IngressWorker implements Agent {
   private void maintainSession(GatewaySession session, long nowNs) {
     if (!shedder.isFull()) {
       admission.flushDeferredRefusals(session, nowNs);
-      if (session.isReadPaused && shedder.hasResultCapacity()) {
+      if (session.isReadPaused && results.hasCapacity()) {
         session.isReadPaused = false;
         session.connection.setReadEnabled(true);
       }

@@ -193,6 +193,11 @@ final class LeaderLink {
     return isSpaceExhausted;
   }
 
+  /** Returns the latest horizon that a leader has released, or 0. */
+  long getObservedHorizonNs() {
+    return observedHorizonNs;
+  }
+
   /** Returns the market's frame interval, or this worker's own until a leader has set one. */
   long getFrameIntervalNs() {
     return marketFrameIntervalNs > 0 ? marketFrameIntervalNs : requiredFrameIntervalNs;

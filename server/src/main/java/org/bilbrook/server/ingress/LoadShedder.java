@@ -9,8 +9,6 @@ import java.util.List;
  * Decides how many bytes each gateway may add in one period while memory is short, or while {@link
  * OverloadDetector} finds an overload. The limit is max-min fair, so the heaviest senders are
  * refused first.
- *
- * <p>Results cannot be refused. They have their own, small limit, at which publishers are not read.
  */
 final class LoadShedder {
   private static final long PEAK_DEMAND_TIME_CONSTANT_NS = MILLISECONDS.toNanos(1000);
@@ -20,12 +18,6 @@ final class LoadShedder {
 
   /** Below 1, so that the exempt backlogs together are shorter than the present one. */
   private static final double EXEMPT_MEAN_BACKLOG_SHARE = 0.75;
-
-  /** Orders and slot closures wait behind at most about this length of results. */
-  private static final long MAX_RESULT_LENGTH = 2 << 20;
-
-  /** A publisher may send this much between two pauses, so that a heavy one starves no other. */
-  private static final long RESULT_QUANTUM_LENGTH = 32 * 1024;
 
   private final FragmentQueue fragments;
   private final OverloadDetector detector;
@@ -40,7 +32,6 @@ final class LoadShedder {
   private double fairBytesPerNs = Double.POSITIVE_INFINITY;
   private double peakDemandBytesPerNs;
   private long periodStartNs;
-  private boolean isSpaceExhausted;
 
   LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long nowNs) {
     this.fragments = fragments;
@@ -52,24 +43,6 @@ final class LoadShedder {
   /** Returns whether nothing more may be retained, not even refusals. */
   boolean isFull() {
     return fragments.getRetainedBytes() >= maxRetainedBytes;
-  }
-
-  /**
-   * While {@code isExhausted} is true, results wait, since they would use up the disks' reserve.
-   */
-  void setSpaceExhausted(boolean isExhausted) {
-    isSpaceExhausted = isExhausted;
-  }
-
-  boolean hasResultCapacity() {
-    return !isSpaceExhausted
-        && fragments.getUnresolvedResultLength()
-            < Math.min(MAX_RESULT_LENGTH, maxRetainedBytes / 8);
-  }
-
-  boolean shouldPausePublisher(GatewaySession session) {
-    return isFull()
-        || (!hasResultCapacity() && session.resultBytesSincePause >= RESULT_QUANTUM_LENGTH);
   }
 
   /** Counts {@code length} bytes that would enter the backlog, and returns whether they may. */

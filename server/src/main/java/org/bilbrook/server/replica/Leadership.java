@@ -380,7 +380,9 @@ final class Leadership {
     if (document == null) {
       allSources.forEach(source -> source.progress.resolveAll());
       writer.writeOrders(closedThroughNs);
-      wasBatchFull = merger.hasOrders() && merger.getMinOpenTimeNs() < closedThroughNs;
+      wasBatchFull =
+          merger.hasResults()
+              || (merger.hasOrders() && merger.getMinOpenTimeNs() < closedThroughNs);
       isMergeDue = wasBatchFull;
       sources.onOrdersWritten();
     }

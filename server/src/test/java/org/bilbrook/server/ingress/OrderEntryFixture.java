@@ -133,6 +133,12 @@ final class OrderEntryFixture {
     registry = new FirmRegistry(registry.getVersion() + 1, firms);
   }
 
+  void assignPublisherRole(int id) {
+    Set<FirmRole> roles = Set.of(FirmRole.PUBLISHER);
+    firms.set(id, new Firm(id, "firm" + id, FirmRegistry.hashToken(TOKEN), roles, List.of(id)));
+    registry = new FirmRegistry(registry.getVersion() + 1, firms);
+  }
+
   void suspendExceptCancels(int id) {
     Firm firm = firms.get(id);
     var access = new FirmAccess(firm.access().tokenHash(), "", 0, "", true, true, false);

@@ -160,10 +160,12 @@ public final class OrderMerger {
 
   /**
    * Returns whether enough is queued that only the sources that hold the horizon should be read.
+   * Results need no horizon, so neither they nor the finished runs behind them count. Their workers
+   * limit them.
    */
   public boolean isBacklogged() {
-    return times.getCount() + resultGatewayIds.size() > MAX_BACKLOG_ORDER_COUNT
-        || runs.getCount() > MAX_BACKLOG_RUN_COUNT;
+    return times.getCount() > MAX_BACKLOG_ORDER_COUNT
+        || (hasResults() ? isFull() : runs.getCount() > MAX_BACKLOG_RUN_COUNT);
   }
 
   /** Returns whether no source that is ahead may be read, not even during a handover. */
