@@ -24,6 +24,7 @@ import org.bilbrook.tools.fault.SimulatedHost;
 import org.bilbrook.tools.load.ClientStatus;
 import org.bilbrook.tools.load.LoadGenerator;
 import org.bilbrook.tools.load.LoadStatus;
+import org.bilbrook.tools.load.ThreadAssignment;
 import org.bilbrook.tools.load.ThreadedClientGroup;
 import org.bilbrook.tools.load.TrueClock;
 import org.bilbrook.tools.run.HostReport;
@@ -33,6 +34,7 @@ import org.bilbrook.tools.run.ThreadedSelection;
 import org.bilbrook.tools.run.WorkDirectory;
 import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Workload;
+import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Security;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +153,8 @@ public final class LoadProcess {
         "Logging on %d gateways and %d participants%n",
         clients.gateways().size(), clients.participants().size());
     int threadCount = assignment.threadCount();
+    int participantThreadCount =
+        ThreadAssignment.countUnpinnedThreads(scenario, clients.participants().size(), threadCount);
     ThreadedSelection selection = ThreadedSelection.selectClients(workload);
     try (var recordings =
             new RecordingSet(directory, clock, clients.participants().containsKey(0));
@@ -161,7 +165,10 @@ public final class LoadProcess {
                 selection.selectEmbedded(clients),
                 new ThreadedClientGroup(workload, clock, selection.selectThreaded(clients)),
                 threadCount,
-                threadCount)) {
+                participantThreadCount,
+                participantThreadCount > threadCount
+                    ? IdlePolicy.BLOCKING
+                    : IdlePolicy.LOW_LATENCY)) {
       var session = new LoadSession(workload, clock, load, control, output);
       LoadStatus status = session.awaitLogons();
       load.startRecording(recordings);

@@ -34,6 +34,7 @@ import org.bilbrook.server.node.affinity.ThreadPinner;
 import org.bilbrook.tools.network.ActiveFault;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.tools.scenario.Workload;
+import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final Workload workload;
   private final TrueClock trueClock;
   private final ThreadedClients threadedClients;
+  private final IdlePolicy participantIdlePolicy;
   private final boolean hasUnnamedParticipant;
   private final List<LoadThread<SimulatedGateway>> gatewayThreads = new ArrayList<>();
   private final List<LoadThread<SimulatedParticipant>> participantThreads = new ArrayList<>();
@@ -101,7 +103,27 @@ public final class LoadGenerator implements AutoCloseable {
       ThreadedClients threadedClients,
       int gatewayThreadCount,
       int participantThreadCount) {
+    this(
+        workload,
+        trueClock,
+        clients,
+        threadedClients,
+        gatewayThreadCount,
+        participantThreadCount,
+        IdlePolicy.LOW_LATENCY);
+  }
+
+  /** {@code participantIdlePolicy} is {@code BLOCKING} for threads that have no CPU each. */
+  public LoadGenerator(
+      Workload workload,
+      TrueClock trueClock,
+      Clients clients,
+      ThreadedClients threadedClients,
+      int gatewayThreadCount,
+      int participantThreadCount,
+      IdlePolicy participantIdlePolicy) {
     this.workload = workload;
+    this.participantIdlePolicy = participantIdlePolicy;
     this.trueClock = trueClock;
     this.threadedClients = threadedClients;
     DescriptorTable.reserveCapacity();
@@ -277,7 +299,12 @@ public final class LoadGenerator implements AutoCloseable {
     }
     gatewayThreads.add(
         startThread(
-            "gateways-" + gatewayThreads.size(), context, gatewayIds, gateways, gatewayPlacements));
+            "gateways-" + gatewayThreads.size(),
+            context,
+            gatewayIds,
+            gateways,
+            IdlePolicy.LOW_LATENCY,
+            gatewayPlacements));
   }
 
   private void startParticipantThread(Clients clients, List<Integer> indexes) {
@@ -291,7 +318,8 @@ public final class LoadGenerator implements AutoCloseable {
     }
     String name = "participants-" + participantThreads.size();
     participantThreads.add(
-        startThread(name, context, indexes, participants, participantPlacements));
+        startThread(
+            name, context, indexes, participants, participantIdlePolicy, participantPlacements));
   }
 
   private <C extends SimulatedClient> LoadThread<C> startThread(
@@ -299,8 +327,10 @@ public final class LoadGenerator implements AutoCloseable {
       ThreadContext context,
       List<Integer> indexes,
       List<C> clients,
+      IdlePolicy idlePolicy,
       Map<Integer, Placement> placements) {
-    var thread = new LoadThread<>(name, context, clients, threadFailure::completeExceptionally);
+    var thread =
+        new LoadThread<>(name, context, clients, idlePolicy, threadFailure::completeExceptionally);
     for (int position = 0; position < indexes.size(); position++) {
       placements.put(indexes.get(position), new Placement(thread, clients.get(position)));
     }

@@ -9,6 +9,7 @@ import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
+import org.bilbrook.transport.ScheduledAgent;
 
 /** One thread that drives many simulated clients over one real network. */
 final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
@@ -17,6 +18,8 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
 
   /** An idle thread blocks for 1 ms, so a longer duty cycle has delayed its clients' input. */
   private static final long MAX_CYCLE_DURATION_NS = 1_500_000;
+
+  private static final long MAX_IDLE_TIMEOUT_NS = 1_000_000;
 
   /** Half of the default {@code slack}, by which a frame may be late. */
   private static final long MAX_LATENESS_NS = 500_000;
@@ -28,16 +31,24 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
   private Runnable recorderFlusher = () -> {};
 
   /** Starts the thread, on which the clients start to log on. */
-  LoadThread(String name, ThreadContext context, List<C> clients, ErrorHandler errorHandler) {
+  LoadThread(
+      String name,
+      ThreadContext context,
+      List<C> clients,
+      IdlePolicy idlePolicy,
+      ErrorHandler errorHandler) {
     this.context = context;
     this.clients = List.copyOf(clients);
     eventLoop =
         EventLoop.start(
             name,
             context.getRealNetwork(),
-            IdlePolicy.LOW_LATENCY,
+            idlePolicy,
             errorHandler,
-            List.of(new DutyCycle(name)));
+            List.of(
+                idlePolicy == IdlePolicy.BLOCKING
+                    ? new BlockingDutyCycle(name)
+                    : new DutyCycle(name)));
   }
 
   /** Returns the clients, which only a task passed to {@link #executeTask} may use. */
@@ -81,7 +92,7 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     eventLoop.close();
   }
 
-  private final class DutyCycle implements Agent {
+  private class DutyCycle implements Agent {
     private final String name;
     private final SimulatedClient[] clientArray = clients.toArray(new SimulatedClient[0]);
 
@@ -135,6 +146,14 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
       return workCount + sendCount;
     }
 
+    /** Returns the time until a client or a delayed message is due. */
+    final long computeDelayNs() {
+      long nowNs = context.getTrueClock().nanoTime();
+      return Math.min(
+          Math.max(nowNs, dueTimesNs[findEarliestIndex()]) - nowNs,
+          context.getTimerQueue().getDelayNs());
+    }
+
     /** Any other order lets a busy thread delay some client by a whole pass over the others. */
     private int findEarliestIndex() {
       int earliestIndex = 0;
@@ -156,6 +175,17 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     @Override
     public String roleName() {
       return name;
+    }
+  }
+
+  private final class BlockingDutyCycle extends DutyCycle implements ScheduledAgent {
+    BlockingDutyCycle(String name) {
+      super(name);
+    }
+
+    @Override
+    public long getIdleTimeoutNs() {
+      return Math.min(MAX_IDLE_TIMEOUT_NS, computeDelayNs());
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import org.bilbrook.client.Endpoint;
+import org.bilbrook.tools.scenario.Scenario;
 import org.bilbrook.tools.scenario.Workload;
 
 /** Divides clients among load threads. No result has an empty list. */
@@ -24,7 +25,22 @@ public final class ThreadAssignment {
   private static final double FRAMES_PER_ARRIVAL = 1.4;
   private static final double MAX_FRAMES_PER_SECOND = 500;
 
+  /** About a tenth of a core; see journal/edge-cost.md. */
+  private static final double BYTES_PER_SECOND_PER_UNPINNED_THREAD = 70e6;
+
   private ThreadAssignment() {}
+
+  /**
+   * Returns the number of participant threads on a host without pinning, at least {@code
+   * minThreadCount}. The kernel can move only whole threads off a slow CPU, so each has little
+   * work, as each firm's own process would.
+   */
+  public static int countUnpinnedThreads(
+      Scenario scenario, int participantCount, int minThreadCount) {
+    double bytesPerSecond = participantCount * scenario.load().getFeedBytesPerSecond();
+    int threadCount = (int) Math.ceil(bytesPerSecond / BYTES_PER_SECOND_PER_UNPINNED_THREAD);
+    return Math.max(minThreadCount, Math.min(participantCount, threadCount));
+  }
 
   /** Estimates the frames per second of a gateway, which batches its orders under load. */
   public static double estimateFramesPerSecond(Workload workload, int gatewayId) {
@@ -72,6 +88,9 @@ public final class ThreadAssignment {
    */
   static List<List<Integer>> assignParticipants(
       Map<Integer, Endpoint> workerByParticipant, Set<String> faultyRelays, int threadCount) {
+    if (threadCount >= workerByParticipant.size()) {
+      return workerByParticipant.keySet().stream().sorted().map(List::of).toList();
+    }
     Map<String, List<Integer>> healthy = new TreeMap<>();
     Map<String, List<Integer>> displaced = new TreeMap<>();
     new TreeMap<>(workerByParticipant)

@@ -45,7 +45,7 @@ public final class TimerQueue {
   }
 
   /** Returns the time until the next timer is due, or {@code Long.MAX_VALUE} without one. */
-  long getDelayNs() {
+  public long getDelayNs() {
     if (timers.isEmpty()) {
       return Long.MAX_VALUE;
     }
