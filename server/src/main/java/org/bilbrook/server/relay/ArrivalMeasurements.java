@@ -5,7 +5,7 @@ import org.bilbrook.server.node.release.ReleaseSettings;
 
 /** How long keys and ciphertexts take to reach an edge relay, and how late that makes batches. */
 final class ArrivalMeasurements {
-  private final long maxDelayNs;
+  private final long spreadTargetNs;
   private final DelayTail keyDelay;
   private final DelayTail dataDelay;
   private final MeanLag lag = new MeanLag();
@@ -13,8 +13,11 @@ final class ArrivalMeasurements {
   /** The due time of the first key since the last complete batch, or 0. */
   private long incompleteSinceNs;
 
+  /** Half of what the send window and the largest lead leave of the spread target. */
+  private long slackNs;
+
   ArrivalMeasurements(ReleaseSettings settings) {
-    maxDelayNs = settings.getMaxTreeDelayNs();
+    spreadTargetNs = settings.spreadTargetNs();
     keyDelay = new DelayTail(settings.spreadTargetNs() / 10);
     dataDelay = new DelayTail(settings.spreadTargetNs() / 10);
   }
@@ -25,7 +28,9 @@ final class ArrivalMeasurements {
   }
 
   void recordKey(TreeKeyDecoder key, long nowNs) {
-    keyDelay.addSample(Math.min(maxDelayNs, nowNs - key.commitTimeNs()));
+    // A clipped delay would keep the leader from recognizing this relay as an outlier.
+    keyDelay.addSample(nowNs - key.commitTimeNs());
+    slackNs = Math.max(0, spreadTargetNs - key.sendWindowNs() - key.maxLeadNs()) / 2;
     incompleteSinceNs = incompleteSinceNs == 0 ? getDueTimeNs(key) : incompleteSinceNs;
   }
 
@@ -33,8 +38,7 @@ final class ArrivalMeasurements {
   void recordCompletion(SpoolEntry entry, long nowNs) {
     TreeKeyDecoder key = entry.requireKey();
     if (key.ciphertextId() != 0) {
-      dataDelay.addSample(
-          Math.min(maxDelayNs, entry.requireCiphertext().arrivalTimeNs() - key.proposeTimeNs()));
+      dataDelay.addSample(entry.requireCiphertext().arrivalTimeNs() - key.proposeTimeNs());
       lag.addSample(nowNs - getDueTimeNs(key));
       incompleteSinceNs = 0;
     }
@@ -53,10 +57,10 @@ final class ArrivalMeasurements {
   }
 
   long computeKeyDelayNs() {
-    return keyDelay.computeTailNs();
+    return keyDelay.computeTailNs(slackNs);
   }
 
   long computeDataDelayNs() {
-    return dataDelay.computeTailNs();
+    return dataDelay.computeTailNs(slackNs);
   }
 }

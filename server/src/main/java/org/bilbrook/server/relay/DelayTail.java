@@ -7,16 +7,17 @@ import java.util.Arrays;
  * quantile of block maxima. One stall delays many consecutive batches but spoils only one or two
  * blocks, so it does not postpone the releases that follow, as it would under a plain percentile.
  *
- * <p>The estimate is at most twice the recent median plus an allowance. On a host with frequent
- * stalls, waiting for the true tail would add a stall to every batch.
+ * <p>The estimate is capped near the lower quartile, which measures the path even while the host
+ * stalls half of the time. Waiting for the true tail would add one host's stalls to every batch.
  */
 final class DelayTail {
   private static final int BLOCK_LENGTH = 32;
   private static final int BLOCK_COUNT = 16;
+  private static final int RECENT_COUNT = 8 * BLOCK_LENGTH;
 
   private final long[] blockMaximaNs = new long[BLOCK_COUNT];
-  private final long[] recentNs = new long[BLOCK_LENGTH];
-  private final long[] sortedNs = new long[Math.max(BLOCK_COUNT, BLOCK_LENGTH)];
+  private final long[] recentNs = new long[RECENT_COUNT];
+  private final long[] sortedNs = new long[RECENT_COUNT];
   private final long allowanceNs;
   private long sampleCount;
 
@@ -25,20 +26,27 @@ final class DelayTail {
   }
 
   void addSample(long delayNs) {
-    recentNs[(int) (sampleCount % BLOCK_LENGTH)] = Math.max(0, delayNs);
+    recentNs[(int) (sampleCount % RECENT_COUNT)] = Math.max(0, delayNs);
     int blockIndex = (int) (sampleCount / BLOCK_LENGTH % BLOCK_COUNT);
     boolean isNewBlock = sampleCount++ % BLOCK_LENGTH == 0;
     blockMaximaNs[blockIndex] = Math.max(isNewBlock ? 0 : blockMaximaNs[blockIndex], delayNs);
   }
 
-  /** Returns the capped upper quartile of the block maxima, or 0 without a sample. */
-  long computeTailNs() {
+  /**
+   * Returns the upper quartile of the block maxima, or 0 without a sample. It is at most twice the
+   * lower quartile of the delays plus the allowance.
+   *
+   * @param slackNs a delay that makes no delivery late. It replaces up to one lower quartile
+   */
+  long computeTailNs(long slackNs) {
     int blockCount = (int) Math.min(BLOCK_COUNT, Math.ceilDiv(sampleCount, BLOCK_LENGTH));
     if (blockCount == 0) {
       return 0;
     }
-    long medianNs = selectQuantile(recentNs, (int) Math.min(BLOCK_LENGTH, sampleCount), 0.5);
-    return Math.min(selectQuantile(blockMaximaNs, blockCount, 0.75), 2 * medianNs + allowanceNs);
+    long pathNs = selectQuantile(recentNs, (int) Math.min(RECENT_COUNT, sampleCount), 0.25);
+    return Math.min(
+        selectQuantile(blockMaximaNs, blockCount, 0.75),
+        pathNs + allowanceNs + Math.max(0, pathNs - slackNs));
   }
 
   private long selectQuantile(long[] valuesNs, int count, double probability) {

@@ -11,7 +11,7 @@ class DelayTailTest {
     for (int i = 0; i < 512; i++) {
       tail.addSample(delayNs.applyAsLong(i));
     }
-    return tail.computeTailNs();
+    return tail.computeTailNs(0);
   }
 
   @Test
