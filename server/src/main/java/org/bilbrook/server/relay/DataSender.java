@@ -44,6 +44,7 @@ final class DataSender {
 
   private @Nullable Ciphertext roundCiphertext;
   private long roundBatchNumber;
+  private long backlogWaitNs = Long.MAX_VALUE;
 
   DataSender(
       WorkerContext context,
@@ -65,6 +66,7 @@ final class DataSender {
    * count. A round starts only if it can end by then, so that readers are not busy with it.
    */
   int sendNext(long nextKeyBatchNumber, long waitNs) {
+    backlogWaitNs = Long.MAX_VALUE;
     if (round.isEmpty()) {
       startRound(Math.max(roundBatchNumber + 1, nextKeyBatchNumber), nextKeyBatchNumber, waitNs);
     }
@@ -74,6 +76,11 @@ final class DataSender {
           : 0;
     }
     return sendBacklogWithin(waitNs);
+  }
+
+  /** Returns the time until a nearly live stream is due, if {@link #sendNext} wrote nothing. */
+  long getBacklogWaitNs() {
+    return backlogWaitNs;
   }
 
   /** Gives one backlog a turn if it ends within {@code waitNs}, and returns the work count. */
@@ -144,7 +151,8 @@ final class DataSender {
     if (sendOlderBacklog(releasedBatchNumber, nowNs)) {
       return 1;
     }
-    return nearlyLive.getMinWaitNs() < KeyReleaser.POLLING_LEAD_NS ? 1 : 0;
+    backlogWaitNs = nearlyLive.getMinWaitNs();
+    return backlogWaitNs < KeyReleaser.POLLING_LEAD_NS ? 1 : 0;
   }
 
   private boolean sendOlderBacklog(long releasedBatchNumber, long nowNs) {

@@ -39,6 +39,7 @@ final class KeyReleaser {
   private long unverifiedNs;
 
   private long lastCommitTimeNs;
+  private long keyWaitNs;
   private boolean isBusy;
 
   KeyReleaser(
@@ -70,6 +71,11 @@ final class KeyReleaser {
     return isBusy;
   }
 
+  /** Returns the time from the last {@link #doWork} until a planned or an overdue key is due. */
+  long getWaitNs() {
+    return Math.min(keyWaitNs, data.getBacklogWaitNs());
+  }
+
   /** Records the keys that unfinished plans have sent. The releaser must not run afterwards. */
   void recordUnfinishedPlans() {
     plans.forEach(plan -> plan.finishPlan(context.recorder));
@@ -81,6 +87,7 @@ final class KeyReleaser {
     lastCommitTimeNs = lastKey == null ? 0 : lastKey.commitTimeNs() - lastKey.unverifiedNs();
     long nowNs = readTimeNs();
     isBusy = false;
+    keyWaitNs = Long.MAX_VALUE;
     if (!plans.isEmpty()
         && !plans.getFirst().hasStarted()
         && isOverdue(plans.getFirst().getKey(), nowNs)) {
@@ -168,6 +175,7 @@ final class KeyReleaser {
       if (waitNs > 0 && !isImmediate) {
         // Overlapping plans may never all end, so other work runs after each one.
         isBusy = first.hasStarted() && workCount == 0;
+        keyWaitNs = waitNs;
         return workCount + data.sendNext(batchNumber, waitNs) + (waitNs < POLLING_LEAD_NS ? 1 : 0);
       }
       if (plan.sendNextKey(nowNs)) {

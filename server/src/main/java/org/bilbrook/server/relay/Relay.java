@@ -37,6 +37,8 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
     TreeNode treeNode = nodeFactory.get();
     var state = new RelayState(new UplinkBudget(treeNode), isWarmingUp);
     NodeConfig config = treeNode.config();
+    // A forwarding edge's participants and network stack need its CPUs; see journal/edge-cost.md.
+    boolean isBlocking = treeNode.settings().edgeForwarding();
     if (treeNode.cluster().getEdgeRelays().contains(config)) {
       TreeNode fetchNode = nodeFactory.get();
       var fetcher = new BatchFetcher(fetchNode, state);
@@ -54,12 +56,18 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
         TreeNode node = nodeFactory.get();
         workers.add(new RelayWorker(node, index, registry, state, fetcher));
         starter.startThread(
-            "relay-" + index, node.network(), IdlePolicy.LOW_LATENCY, List.of(workers.getLast()));
+            "relay-" + index,
+            node.network(),
+            isBlocking ? IdlePolicy.BLOCKING : IdlePolicy.LOW_LATENCY,
+            List.of(workers.getLast()));
       }
     }
     var tree = new TreeAgent(treeNode, registry, state, workers, spoolAllocator);
     starter.startThread(
-        tree.roleName(), treeNode.network(), IdlePolicy.EVENT_DRIVEN, List.of(tree));
+        tree.roleName(),
+        treeNode.network(),
+        isBlocking ? IdlePolicy.BLOCKING : IdlePolicy.EVENT_DRIVEN,
+        List.of(tree));
     return new Relay(tree, List.copyOf(workers));
   }
 }

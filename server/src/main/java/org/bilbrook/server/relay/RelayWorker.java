@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.config.NodePorts;
@@ -12,10 +11,12 @@ import org.bilbrook.server.node.release.ChildRelays;
 import org.bilbrook.server.node.release.TicketAcceptor;
 import org.bilbrook.server.node.release.TreeNode;
 import org.bilbrook.server.node.release.TreeTiming;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.ScheduledAgent;
 import org.jspecify.annotations.Nullable;
 
 /** One thread of an edge relay that admits participants and sends them the feed from the spool. */
-public final class RelayWorker implements Agent {
+public final class RelayWorker implements ScheduledAgent {
   private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** Every session's timers run within this many timer intervals. */
@@ -23,6 +24,8 @@ public final class RelayWorker implements Agent {
 
   /** Heap memory that all participants of a relay may hold in send queues and fetched history. */
   private static final long MAX_RELAY_QUEUED_BYTES = 256 << 20;
+
+  private static final long MAX_IDLE_TIMEOUT_NS = EventLoop.getMaxIdleTimeoutNs();
 
   private final TreeNode node;
   private final WorkerContext context;
@@ -37,6 +40,7 @@ public final class RelayWorker implements Agent {
   private long nextTimerTimeNs;
   private long nextStatusTimeNs;
   private int timerSessionIndex;
+  private int workCount;
   private volatile WorkerStatus status = WorkerStatus.INITIAL;
 
   RelayWorker(
@@ -75,7 +79,7 @@ public final class RelayWorker implements Agent {
       releaser = new KeyReleaser(context, spool, sessions, capacity);
       connections.setSpool(spool);
     }
-    int workCount = releaser == null ? 0 : releaser.doWork();
+    workCount = releaser == null ? 0 : releaser.doWork();
     long nowNs = node.getMonotonicTimeNs();
     if (nowNs - nextTimerTimeNs >= 0 && (releaser == null || !releaser.isBusy())) {
       runSessionTimers(nowNs);
@@ -87,6 +91,14 @@ public final class RelayWorker implements Agent {
       }
     }
     return workCount;
+  }
+
+  @Override
+  public long getIdleTimeoutNs() {
+    long waitNs = releaser == null ? Long.MAX_VALUE : releaser.getWaitNs();
+    return workCount > 0
+        ? 0
+        : Math.clamp(waitNs - KeyReleaser.POLLING_LEAD_NS, 0, MAX_IDLE_TIMEOUT_NS);
   }
 
   @Override

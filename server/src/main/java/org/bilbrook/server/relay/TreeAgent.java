@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.agrona.concurrent.Agent;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.RelayReportEncoder;
 import org.bilbrook.protocol.sbe.feed.StripeDecoder;
@@ -19,6 +18,8 @@ import org.bilbrook.server.node.config.NodePorts;
 import org.bilbrook.server.node.release.ChildRelays;
 import org.bilbrook.server.node.release.StripeLayout;
 import org.bilbrook.server.node.release.TreeNode;
+import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.ScheduledAgent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * A relay's thread in the tree. It forwards keys and stripes to child relays at once and, on an
  * edge relay, then stores one copy of each batch in the spool for all workers.
  */
-public final class TreeAgent implements Agent, ParentLink.Receiver {
+public final class TreeAgent implements ScheduledAgent, ParentLink.Receiver {
   /**
    * The {@code tree} section of a relay's status.
    *
@@ -56,6 +57,8 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   /** Forwarding edges also serve participants, and their hosts stall for up to 150 ms. */
   private static final long FORWARDED_STRIPE_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long MAX_IDLE_TIMEOUT_NS = EventLoop.getMaxIdleTimeoutNs();
+
   private final TreeNode node;
   private final RelayState state;
   private final List<RelayWorker> workers;
@@ -70,6 +73,7 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
   private final TreeKeyDecoder keyDecoder = new TreeKeyDecoder();
   private final KeyReorderBuffer keys = new KeyReorderBuffer(this::onKey);
 
+  private int workCount;
   private int unreportedKeyCount;
   private long lastKeyBatchNumber;
   private long observedCommitIndex;
@@ -135,7 +139,13 @@ public final class TreeAgent implements Agent, ParentLink.Receiver {
       nextReportTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
       runPeriodicTasks(nowNs);
     }
-    return children == null ? 0 : children.sendBacklogs();
+    workCount = children == null ? 0 : children.sendBacklogs();
+    return workCount;
+  }
+
+  @Override
+  public long getIdleTimeoutNs() {
+    return workCount > 0 ? 0 : MAX_IDLE_TIMEOUT_NS;
   }
 
   @Override
