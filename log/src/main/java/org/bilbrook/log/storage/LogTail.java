@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A position is a byte offset in the log. A record never crosses a segment boundary; the gap
  * before the boundary is zeros. A <em>boundary</em> is the end position of a record.
  *
- * <p>Thread-safe. Modifications hold the monitor for at most one record's copy. Other threads read
- * the records below the volatile positions without it, each through its own {@link RecordView}.
+ * <p>Thread-safe. The monitor guards the positions, and is never held while a record is copied or
+ * checksummed, so a thread that stalls in an append stops neither the writer nor a commit. Threads
+ * read the records below the volatile positions without it, each through its own {@link
+ * RecordView}.
  */
 public final class LogTail {
   /** Capacity in segments. */
@@ -33,6 +35,11 @@ public final class LogTail {
   private final ByteBuffer ring;
   private final UnsafeBuffer ringBuffer;
   private final RecordView view;
+
+  /** Guards the end of the log, the memory beyond it and {@link #appendView}. Acquired first. */
+  private final Object appendLock = new Object();
+
+  private final RecordView appendView;
   private final LongSupplier logIdSource;
   private final TermHistory terms = new TermHistory();
 
@@ -68,6 +75,7 @@ public final class LogTail {
     ring = BufferUtil.allocateDirectAligned(SEGMENT_COUNT * segmentLength, Disk.BUFFER_ALIGNMENT);
     ringBuffer = new UnsafeBuffer(ring);
     view = new RecordView(ring);
+    appendView = new RecordView(ring);
   }
 
   public RecordView createView() {
@@ -95,12 +103,20 @@ public final class LogTail {
   }
 
   /** Appends an application entry on the leader, and returns false if it cannot be accepted. */
-  public synchronized boolean appendEntry(long term, DirectBuffer source, int offset, int length) {
-    return term == writableTerm
-        && term == terms.getLastTerm()
-        && !isAppendBlocked
-        && endPosition - commitPosition < segmentLength / 2
-        && appendRecord(false, false, source, offset, length);
+  public boolean appendEntry(long term, DirectBuffer source, int offset, int length) {
+    synchronized (appendLock) {
+      if (!acceptsEntry(term) || !writeRecord(term, false, false, source, offset, length)) {
+        return false;
+      }
+      synchronized (this) {
+        // The term may have ended, or a transfer may have started, during the copy.
+        if (!acceptsEntry(term)) {
+          return false;
+        }
+        publishRecord();
+        return true;
+      }
+    }
   }
 
   /**
@@ -108,12 +124,12 @@ public final class LogTail {
    *
    * @param startsSegment whether to leave the rest of the current segment empty
    */
-  public synchronized boolean appendMarker(boolean startsSegment) {
+  public boolean appendMarker(boolean startsSegment) {
     return appendRecord(startsSegment, false, EMPTY_PAYLOAD, 0, 0);
   }
 
   /** Like {@link #appendMarker}, for a record that holds {@code configuration}. */
-  public synchronized boolean appendConfiguration(Configuration configuration) {
+  public boolean appendConfiguration(Configuration configuration) {
     byte[] content = ConfigurationCodec.encodeConfiguration(configuration);
     return appendRecord(false, true, new UnsafeBuffer(content), 0, content.length);
   }
@@ -123,60 +139,72 @@ public final class LogTail {
    *
    * @throws CorruptLogException if it is damaged or does not follow the last record
    */
-  public synchronized void appendReplicated(DirectBuffer source, int offset) {
-    long position = RecordView.peekPosition(source, offset);
-    int length = RecordView.peekLength(source, offset);
-    if ((position == endPosition || position == getSegmentStart(endPosition) + segmentLength)
-        && position >= firstPosition
-        && length >= RecordView.HEADER_LENGTH
-        && position + length <= Math.min(getLimit(), getSegmentStart(position) + segmentLength)) {
-      clearGap(position);
-      ringBuffer.putBytes(getOffset(position), source, offset, length);
-      if (acceptRecordAt(position)) {
-        return;
+  public void appendReplicated(DirectBuffer source, int offset) {
+    synchronized (appendLock) {
+      long position = RecordView.peekPosition(source, offset);
+      int length = RecordView.peekLength(source, offset);
+      if ((position == endPosition || position == getSegmentStart(endPosition) + segmentLength)
+          && position >= firstPosition
+          && length >= RecordView.HEADER_LENGTH
+          && position + length <= Math.min(getLimit(), getSegmentStart(position) + segmentLength)) {
+        clearGap(position);
+        ringBuffer.putBytes(getOffset(position), source, offset, length);
+        if (acceptRecordAt(position)) {
+          return;
+        }
       }
+      throw new CorruptLogException(
+          "the record at position " + position + " does not follow " + getVersion());
     }
-    throw new CorruptLogException(
-        "the record at position " + position + " does not follow " + getVersion());
   }
 
   /** Makes the bytes that are already at {@code position} the last record, if they are valid. */
-  synchronized boolean acceptRecordAt(long position) {
-    view.moveTo(getOffset(position));
-    if (view.isValidSuccessor(position, endPosition, lastChecksum)) {
-      publishRecord();
-      return true;
+  boolean acceptRecordAt(long position) {
+    synchronized (appendLock) {
+      appendView.moveTo(getOffset(position));
+      if (appendView.isValidSuccessor(position, endPosition, lastChecksum)) {
+        publishRecord();
+        return true;
+      }
+      return false;
     }
-    return false;
   }
 
   /** Removes the uncommitted records after {@code boundary}. */
-  public synchronized void truncate(long boundary) {
-    if (boundary < commitPosition) {
-      throw new IllegalStateException(
-          "truncation at " + boundary + " would remove records committed to " + commitPosition);
-    }
-    if (boundary < endPosition) {
-      moveToRecordAfter(boundary, view);
-      lastPosition = view.getPreviousPosition();
-      lastChecksum = view.getPreviousChecksum();
-      configurations.removeIf(it -> it.endPosition() > boundary);
-      lastConfiguration = getConfigurationAt(boundary);
-      terms.truncate(boundary);
-      generation = generation + 1;
-      durablePosition = Math.min(durablePosition, boundary);
-      endPosition = boundary;
+  public void truncate(long boundary) {
+    synchronized (appendLock) {
+      synchronized (this) {
+        if (boundary < commitPosition) {
+          throw new IllegalStateException(
+              "truncation at " + boundary + " would remove records committed to " + commitPosition);
+        }
+        if (boundary < endPosition) {
+          moveToRecordAfter(boundary, view);
+          lastPosition = view.getPreviousPosition();
+          lastChecksum = view.getPreviousChecksum();
+          configurations.removeIf(it -> it.endPosition() > boundary);
+          lastConfiguration = getConfigurationAt(boundary);
+          terms.truncate(boundary);
+          generation = generation + 1;
+          durablePosition = Math.min(durablePosition, boundary);
+          endPosition = boundary;
+        }
+      }
     }
   }
 
   /** Replaces all records with a leader's snapshot, which the writer then makes durable. */
-  public synchronized void installSnapshot(Snapshot received) {
-    long trustedPosition = Math.min(durablePosition, commitPosition);
-    long firstStaleSegmentNumber =
-        trustedPosition < snapshot.getEndPosition()
-            ? snapshot.getFirstStaleSegmentNumber()
-            : Math.max(snapshot.getSegmentNumber(), trustedPosition / segmentLength);
-    reset(received.withFirstStaleSegmentNumber(firstStaleSegmentNumber));
+  public void installSnapshot(Snapshot received) {
+    synchronized (appendLock) {
+      synchronized (this) {
+        long trustedPosition = Math.min(durablePosition, commitPosition);
+        long firstStaleSegmentNumber =
+            trustedPosition < snapshot.getEndPosition()
+                ? snapshot.getFirstStaleSegmentNumber()
+                : Math.max(snapshot.getSegmentNumber(), trustedPosition / segmentLength);
+        reset(received.withFirstStaleSegmentNumber(firstStaleSegmentNumber));
+      }
+    }
   }
 
   synchronized void reset(Snapshot base) {
@@ -374,8 +402,33 @@ public final class LogTail {
     target.putBytes(0, ringBuffer, getOffset(position), length);
   }
 
+  private synchronized boolean acceptsEntry(long term) {
+    return term == writableTerm
+        && term == terms.getLastTerm()
+        && !isAppendBlocked
+        && endPosition - commitPosition < segmentLength / 2;
+  }
+
+  /** Called on the thread that sets the writable term. */
   private boolean appendRecord(
       boolean startsSegment, boolean isConfiguration, DirectBuffer source, int offset, int length) {
+    synchronized (appendLock) {
+      if (!writeRecord(writableTerm, startsSegment, isConfiguration, source, offset, length)) {
+        return false;
+      }
+      publishRecord();
+      return true;
+    }
+  }
+
+  /** Writes a record beyond the end, at {@link #appendView}; false if there is no space. */
+  private boolean writeRecord(
+      long term,
+      boolean startsSegment,
+      boolean isConfiguration,
+      DirectBuffer source,
+      int offset,
+      int length) {
     int recordLength = RecordView.getRecordLength(length);
     long position = Math.max(endPosition, firstPosition);
     long segmentStart = getSegmentStart(position);
@@ -389,14 +442,14 @@ public final class LogTail {
       return false;
     }
     clearGap(position);
-    view.moveTo(getOffset(position)).putPayload(source, offset, length);
-    view.putPrevious(lastChecksum, (int) (position - lastPosition), (int) (position - endPosition));
+    appendView.moveTo(getOffset(position)).putPayload(source, offset, length);
+    appendView.putPrevious(
+        lastChecksum, (int) (position - lastPosition), (int) (position - endPosition));
     if (isConfiguration) {
-      view.markAsConfiguration();
+      appendView.markAsConfiguration();
     }
-    view.finishHeader(
-        position == 0 ? logIdSource.getAsLong() : logId, position, writableTerm, commitPosition);
-    publishRecord();
+    appendView.finishHeader(
+        position == 0 ? logIdSource.getAsLong() : logId, position, term, commitPosition);
     return true;
   }
 
@@ -406,16 +459,16 @@ public final class LogTail {
     }
   }
 
-  private void publishRecord() {
-    if (view.isConfiguration()) {
-      configurations.add(view.readConfiguration());
+  private synchronized void publishRecord() {
+    if (appendView.isConfiguration()) {
+      configurations.add(appendView.readConfiguration());
       lastConfiguration = configurations.getLast();
     }
-    terms.addRecord(view.getTerm(), endPosition);
-    logId = view.getLogId();
-    lastPosition = view.getPosition();
-    lastChecksum = view.getChecksum();
-    endPosition = view.getEndPosition();
+    terms.addRecord(appendView.getTerm(), endPosition);
+    logId = appendView.getLogId();
+    lastPosition = appendView.getPosition();
+    lastChecksum = appendView.getChecksum();
+    endPosition = appendView.getEndPosition();
   }
 
   private void updateLastReadablePosition() {
