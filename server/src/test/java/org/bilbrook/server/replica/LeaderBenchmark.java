@@ -42,7 +42,7 @@ final class LeaderBenchmark {
         new Sequencer(
             new Sequencer.Services(
                 SequencerSettings.DEFAULTS,
-                new WarmUpLog(),
+                new RingLog(),
                 distributor,
                 new HostMarketClock(clock, 0),
                 clock,
