@@ -2,6 +2,7 @@ package org.bilbrook.protocol;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -141,18 +142,27 @@ final class BatchSections {
     return gatewayIds.getValue(buffer, getSourceIndex(index)) & 0xffff;
   }
 
-  /** Copies the gateway id of each record. It overwrites {@code scratch}, of the same length. */
-  void copyGatewayIds(int[] ids, int[] scratch) {
+  /** Copies each record's source index, and each source's gateway id and declared bound. */
+  void copySources(int[] indexes, int[] sourceGatewayIds, int[] sourceBoundsNs) {
     int count = recordCount;
+    if (count == 0) {
+      return;
+    }
+    int validCount = hasSources ? sourceCount : count;
+    gatewayIds.copyValues(buffer, sourceGatewayIds, validCount);
+    boundsNs.copyValues(buffer, sourceBoundsNs, validCount);
     if (!hasSources) {
-      gatewayIds.copyValues(buffer, ids, count);
-    } else if (count > 0) {
-      int validCount = sourceCount;
-      gatewayIds.copyValues(buffer, scratch, validCount);
-      sourceIndexes.copyValues(buffer, ids, count);
-      for (int index = 0; index < count; index++) {
-        ids[index] = scratch[checkSourceIndex(index, ids[index], validCount)] & 0xffff;
-      }
+      Arrays.setAll(indexes, index -> index);
+      return;
+    }
+    sourceIndexes.copyValues(buffer, indexes, count);
+    // The sign bit shows an index out of range, and the loop has no branch.
+    int excess = 0;
+    for (int index = 0; index < count; index++) {
+      excess |= indexes[index] | (validCount - 1 - indexes[index]);
+    }
+    for (int index = 0; excess < 0 && index < count; index++) {
+      checkSourceIndex(index, indexes[index], validCount);
     }
   }
 

@@ -210,9 +210,9 @@ public final class BatchView {
     return sections.getGatewayId(index);
   }
 
-  /** See {@link BatchSections#copyGatewayIds}. */
-  void copyGatewayIds(int[] ids, int[] scratch) {
-    sections.copyGatewayIds(ids, scratch);
+  /** See {@link BatchSections#copySources}. */
+  void copySources(int[] sourceIndexes, int[] gatewayIds, int[] boundsNs) {
+    sections.copySources(sourceIndexes, gatewayIds, boundsNs);
   }
 
   public int getPayloadLength(int index) {

@@ -94,18 +94,22 @@ final class BitColumn {
     return base + ((int) loadBits(buffer, index * strideBits, width) & mask);
   }
 
-  /** Copies the first {@code count} values, as many with each load as it holds. */
+  /** Copies the first {@code count} values, four with each load if it holds them. */
   void copyValues(DirectBuffer buffer, int[] values, int count) {
     int stride = strideBits;
     int valueMask = mask;
     int minValue = base;
-    int countPerLoad = 1 + (MAX_LOADED_BIT_COUNT - width) / Math.max(1, stride);
-    for (int index = 0; index < count; ) {
-      int endIndex = Math.min(count, index + countPerLoad);
-      long bits = loadBits(buffer, index * stride, (endIndex - index - 1) * stride + width);
-      for (; index < endIndex; index++, bits >>>= stride) {
-        values[index] = minValue + ((int) bits & valueMask);
-      }
+    int groupBitCount = 3 * stride + width;
+    int index = 0;
+    for (; groupBitCount <= MAX_LOADED_BIT_COUNT && index < count - 3; index += 4) {
+      long bits = loadBits(buffer, index * stride, groupBitCount);
+      values[index] = minValue + ((int) bits & valueMask);
+      values[index + 1] = minValue + ((int) (bits >>> stride) & valueMask);
+      values[index + 2] = minValue + ((int) (bits >>> 2 * stride) & valueMask);
+      values[index + 3] = minValue + ((int) (bits >>> 3 * stride) & valueMask);
+    }
+    for (; index < count; index++) {
+      values[index] = getValue(buffer, index);
     }
   }
 

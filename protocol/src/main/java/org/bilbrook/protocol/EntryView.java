@@ -60,7 +60,6 @@ public final class EntryView {
   private final BatchView batch = new BatchView();
   private final PackedStamps packedStamps = new PackedStamps();
   private final PackedOutcomes packedOutcomes = new PackedOutcomes();
-  private final UnsafeBuffer plainOutcomes = new UnsafeBuffer(new byte[0]);
   private final UnsafeBuffer privateResults = new UnsafeBuffer(new byte[0]);
   private DirectBuffer buffer = new UnsafeBuffer(new byte[0]);
   private int offset;
@@ -297,14 +296,14 @@ public final class EntryView {
 
   /**
    * Returns a buffer of exactly this entry's {@link OutcomeBlock}s, until the next {@link #wrap}.
+   * It starts at offset 0 of its byte array.
    */
   public DirectBuffer getOutcomes() {
     if (outcomes == null && isPacked) {
       outcomes =
           packedOutcomes.unpackBlocks(buffer, getOutcomesOffset(), getControlOffset(), batch);
     } else if (outcomes == null) {
-      plainOutcomes.wrap(buffer, getOutcomesOffset(), getOutcomesLength());
-      outcomes = plainOutcomes;
+      outcomes = packedOutcomes.copyBlocks(buffer, getOutcomesOffset(), getOutcomesLength());
     }
     return outcomes;
   }

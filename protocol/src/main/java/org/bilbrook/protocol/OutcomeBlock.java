@@ -30,12 +30,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class OutcomeBlock {
   public static final int HEADER_LENGTH = 36;
 
-  private static final int REASON_OFFSET = 2;
-  private static final int COUNT_OFFSET = 4;
-  private static final int FIRST_GATEWAY_SEQUENCE_OFFSET = 8;
-  private static final int CONFIRMED_OFFSET = 16;
-  private static final int BASE_SEQUENCE_OFFSET = 24;
-  private static final int BOUND_OFFSET = 32;
+  static final int REASON_OFFSET = 2;
+  static final int COUNT_OFFSET = 4;
+  static final int FIRST_GATEWAY_SEQUENCE_OFFSET = 8;
+  static final int CONFIRMED_OFFSET = 16;
+  static final int BASE_SEQUENCE_OFFSET = 24;
+  static final int BOUND_OFFSET = 32;
   private static final int RATE_LIMIT_OFFSET = BASE_SEQUENCE_OFFSET;
   private static final int FIRM_GATEWAY_COUNT_OFFSET = BOUND_OFFSET;
 
@@ -121,20 +121,29 @@ public final class OutcomeBlock {
 
   /** Returns the encoded length of this block, which is the distance to the next. */
   public int getLength() {
-    return isRefusal() ? HEADER_LENGTH : HEADER_LENGTH + getCount() * Short.BYTES;
+    return computeLength(isRefusal(), getCount());
+  }
+
+  static int computeLength(boolean isRefusal, int count) {
+    return isRefusal ? HEADER_LENGTH : HEADER_LENGTH + count * Short.BYTES;
   }
 
   /**
    * Throws {@link FormatException} unless the block has a valid count and ends by {@code limit}.
    */
   public OutcomeBlock checkLength(int limit) {
-    if (limit - offset < HEADER_LENGTH
-        || getCount() < 0
-        || (!isRefusal() && getCount() > Limits.MAX_BATCH_RECORD_COUNT)
-        || limit - offset < getLength()) {
+    checkLength(false, 0, limit - offset);
+    checkLength(isRefusal(), getCount(), limit - offset);
+    return this;
+  }
+
+  /** Returns the length of a block, if {@code count} is valid and it has at most {@code space}. */
+  static int checkLength(boolean isRefusal, int count, int space) {
+    int length = computeLength(isRefusal, count);
+    if (count < 0 || (!isRefusal && count > Limits.MAX_BATCH_RECORD_COUNT) || space < length) {
       throw new FormatException("an outcome block is truncated or has an invalid count");
     }
-    return this;
+    return length;
   }
 
   public int getGatewayId() {

@@ -4,7 +4,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -25,19 +24,27 @@ public final class PackedOutcomes {
   private static final int COUNT_SHIFT = 12;
   private static final int LONG_COUNT = 15;
   private static final int GATEWAY_ID_MASK = (1 << COUNT_SHIFT) - 1;
-  private static final short NO_RECORD = -1;
+  private static final long CURSOR_STEP = ((long) Short.BYTES << Integer.SIZE) - 1;
 
-  private final ExpandableArrayBuffer output = new ExpandableArrayBuffer();
   private final UnsafeBuffer blocks = new UnsafeBuffer(new byte[0]);
   private final OutcomeBlock block = new OutcomeBlock();
   private final Varints varints = new Varints();
+  private byte[] output = new byte[0];
 
-  // Linked lists of each gateway's records that no block has acknowledged yet.
-  private final short[] firstIndexesByGateway = new short[Limits.MAX_GATEWAY_COUNT];
-  private short[] nextIndexes = new short[0];
-  private short[] blockIndexes = new short[0];
-  private int[] recordGatewayIds = new int[0];
+  // By packed block.
+  private int[] blockOffsets = new int[0];
+  private long[] nextCursors = new long[0];
+
+  /**
+   * By gateway, from the highest bit: the i32 offset of its next batch index, the u16 number of
+   * that block, and the u16 count of that block's free indexes. It is 0 for a gateway without a
+   * block.
+   */
+  private final long[] cursors = new long[Limits.MAX_GATEWAY_COUNT];
+
+  private int[] sourceIndexes = new int[0];
   private int[] sourceGatewayIds = new int[0];
+  private int[] sourceBoundsNs = new int[0];
 
   PackedOutcomes() {}
 
@@ -61,70 +68,127 @@ public final class PackedOutcomes {
 
   /** Returns a section's blocks as {@link OutcomeBlock}s, in a buffer that the next call reuses. */
   DirectBuffer unpackBlocks(DirectBuffer buffer, int firstOffset, int limit, BatchView batch) {
-    linkRecords(batch);
+    int recordCount = batch.getRecordCount();
+    ensureCapacity(recordCount);
+    long baseSequence = batch.getFirstSequence();
     int length = 0;
+    int blockCount = 0;
+    int acknowledgedCount = 0;
     for (int offset = firstOffset; offset < limit; ) {
       int head = limit - offset < Short.BYTES ? 0 : buffer.getShort(offset, LITTLE_ENDIAN) & 0xffff;
       if (head >> COUNT_SHIFT == 0) {
         int blockLength = block.wrap(buffer, offset).checkLength(limit).getLength();
-        output.putBytes(length, buffer, offset, blockLength);
+        ensureOutputLength(length + blockLength);
+        buffer.getBytes(offset, output, length, blockLength);
         length += blockLength;
         offset += blockLength;
-      } else {
-        varints.wrap(buffer, offset + Short.BYTES, limit);
-        length += unpackBlock(head & GATEWAY_ID_MASK, head >> COUNT_SHIFT, batch, length);
-        offset = varints.getOffset();
+        continue;
       }
+      varints.wrap(buffer, offset + Short.BYTES, limit);
+      long count = head >> COUNT_SHIFT == LONG_COUNT ? varints.readValue() : head >> COUNT_SHIFT;
+      if (count < 1 || count > recordCount - acknowledgedCount) {
+        throw createCountError(batch);
+      }
+      long firstSequence = varints.readValue();
+      long confirmedSequence = firstSequence - varints.readValue();
+      int blockLength = OutcomeBlock.computeLength(false, (int) count);
+      ensureOutputLength(length + blockLength);
+      OutcomeBlocks.putAcknowledgementHeader(
+          output,
+          length,
+          head & GATEWAY_ID_MASK,
+          firstSequence,
+          (int) count,
+          confirmedSequence,
+          baseSequence);
+      blockOffsets[blockCount++] = length;
+      acknowledgedCount += (int) count;
+      length += blockLength;
+      offset = varints.getOffset();
     }
-    blocks.wrap(output.byteArray(), 0, length);
+    linkBlocks(blockCount);
+    batch.copySources(sourceIndexes, sourceGatewayIds, sourceBoundsNs);
+    if (fillBlocks(recordCount) < acknowledgedCount) {
+      throw createCountError(batch);
+    }
+    writeBounds(blockCount);
+    blocks.wrap(output, 0, length);
     return blocks;
   }
 
-  private void linkRecords(BatchView batch) {
-    int recordCount = batch.getRecordCount();
-    if (recordCount > nextIndexes.length) {
-      nextIndexes = new short[2 * recordCount];
-      blockIndexes = new short[2 * recordCount];
-      recordGatewayIds = new int[2 * recordCount];
-      sourceGatewayIds = new int[2 * recordCount];
-    }
-    int[] gatewayIds = recordGatewayIds;
-    short[] firstIndexes = firstIndexesByGateway;
-    short[] links = nextIndexes;
-    batch.copyGatewayIds(gatewayIds, sourceGatewayIds);
-    Arrays.fill(firstIndexes, NO_RECORD);
-    for (int index = recordCount - 1; index >= 0; index--) {
-      int gatewayId = gatewayIds[index] & GATEWAY_ID_MASK;
-      links[index] = firstIndexes[gatewayId];
-      firstIndexes[gatewayId] = (short) index;
+  /** Like {@link #unpackBlocks}, for a section without packed blocks. */
+  DirectBuffer copyBlocks(DirectBuffer buffer, int offset, int length) {
+    ensureOutputLength(length);
+    buffer.getBytes(offset, output, 0, length);
+    blocks.wrap(output, 0, length);
+    return blocks;
+  }
+
+  /** Points each gateway's cursor at its first block, and each block at that gateway's next. */
+  private void linkBlocks(int blockCount) {
+    Arrays.fill(cursors, 0);
+    for (int number = blockCount - 1; number >= 0; number--) {
+      int offset = blockOffsets[number];
+      int gatewayId = OutcomeBlocks.getGatewayId(output, offset);
+      nextCursors[number] = cursors[gatewayId];
+      cursors[gatewayId] =
+          (long) (offset + OutcomeBlock.HEADER_LENGTH) << Integer.SIZE
+              | (long) number << Short.SIZE
+              | OutcomeBlocks.getCount(output, offset);
     }
   }
 
-  private int unpackBlock(int gatewayId, int shortCount, BatchView batch, int outputOffset) {
-    long count = shortCount == LONG_COUNT ? varints.readValue() : shortCount;
-    long firstGatewaySequence = varints.readValue();
-    long confirmedGatewaySequence = firstGatewaySequence - varints.readValue();
-    short index = firstIndexesByGateway[gatewayId];
-    int takenCount = 0;
-    for (; takenCount < count && index != NO_RECORD; index = nextIndexes[index]) {
-      blockIndexes[takenCount++] = index;
+  /** Appends each record to its gateway's first block that has space, and returns their count. */
+  private int fillBlocks(int recordCount) {
+    byte[] target = output;
+    int[] sources = sourceIndexes;
+    int[] gatewayIds = sourceGatewayIds;
+    long[] gatewayCursors = cursors;
+    int skippedCount = 0;
+    for (int index = 0; index < recordCount; index++) {
+      int gatewayId = gatewayIds[sources[index]] & GATEWAY_ID_MASK;
+      long cursor = gatewayCursors[gatewayId];
+      if ((char) cursor == 0) {
+        cursor = cursor == 0 ? 0 : nextCursors[(int) cursor >>> Short.SIZE];
+        if (cursor == 0) {
+          skippedCount++;
+          continue;
+        }
+      }
+      OutcomeBlocks.putBatchIndex(target, (int) (cursor >>> Integer.SIZE), index);
+      gatewayCursors[gatewayId] = cursor + CURSOR_STEP;
     }
-    if (takenCount == 0 || takenCount < count) {
-      throw new FormatException(
-          "an outcome block of gateway %d has count %d, but batch %d has %d more of its records"
-              .formatted(gatewayId, count, batch.getBatchNumber(), takenCount));
+    return recordCount - skippedCount;
+  }
+
+  /** Gives each block the bound of its first record. */
+  private void writeBounds(int blockCount) {
+    for (int number = 0; number < blockCount; number++) {
+      int offset = blockOffsets[number];
+      int sourceIndex = sourceIndexes[OutcomeBlocks.getFirstBatchIndex(output, offset)];
+      OutcomeBlocks.putDeclaredBoundNs(output, offset, sourceBoundsNs[sourceIndex]);
     }
-    firstIndexesByGateway[gatewayId] = index;
-    return OutcomeBlock.writeAcknowledgements(
-        output,
-        outputOffset,
-        gatewayId,
-        firstGatewaySequence,
-        takenCount,
-        confirmedGatewaySequence,
-        batch.getFirstSequence(),
-        batch.getDeclaredBoundNs(blockIndexes[0]),
-        blockIndexes,
-        0);
+  }
+
+  private void ensureCapacity(int recordCount) {
+    if (recordCount > sourceIndexes.length) {
+      blockOffsets = new int[2 * recordCount];
+      nextCursors = new long[2 * recordCount];
+      sourceIndexes = new int[2 * recordCount];
+      sourceGatewayIds = new int[2 * recordCount];
+      sourceBoundsNs = new int[2 * recordCount];
+    }
+  }
+
+  private void ensureOutputLength(int length) {
+    if (length > output.length) {
+      output = Arrays.copyOf(output, Math.max(length, 2 * output.length));
+    }
+  }
+
+  private static FormatException createCountError(BatchView batch) {
+    return new FormatException(
+        "an outcome block's count is below 1 or above the number of its gateway's records in batch "
+            + batch.getBatchNumber());
   }
 }

@@ -1,52 +1,48 @@
 package org.bilbrook.server.replica.outcome;
 
-import java.util.function.Predicate;
 import org.bilbrook.protocol.Limits;
-import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.OutcomeBlocks;
 import org.bilbrook.server.replica.outcome.OutcomeQueue.BlockConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome blocks that stay unconfirmed for long, by gateway. {@link OutcomeQuota} bounds them.
- * A gateway's last block always stays, because a snapshot derives its next sequence number from it.
  */
 final class OutcomeArchive {
-  private static final BlockConsumer DISCARD = (_, _) -> {};
-
   private final @Nullable OutcomeQueue[] queues = new OutcomeQueue[Limits.MAX_GATEWAY_COUNT];
-  private final Predicate<OutcomeBlock> isConfirmed;
+  private final long[] confirmedSequences;
 
-  OutcomeArchive(Predicate<OutcomeBlock> isConfirmed) {
-    this.isConfirmed = isConfirmed;
+  /** The owner updates {@code confirmedSequences}, by gateway. */
+  OutcomeArchive(long[] confirmedSequences) {
+    this.confirmedSequences = confirmedSequences;
   }
 
-  /** Copies {@code block}, unless it is confirmed. */
-  void addBlock(OutcomeBlock block, long gateBatchNumber) {
-    if (isConfirmed.test(block)) {
-      return;
-    }
-    OutcomeQueue queue = queues[block.getGatewayId()];
+  /** Copies the block at {@code offset}. */
+  void addBlock(byte[] blocks, int offset, long gateBatchNumber) {
+    int gatewayId = OutcomeBlocks.getGatewayId(blocks, offset);
+    OutcomeQueue queue = queues[gatewayId];
     if (queue == null) {
       queue = new OutcomeQueue();
-      queues[block.getGatewayId()] = queue;
+      queues[gatewayId] = queue;
     }
-    queue.appendSection(gateBatchNumber, block.getBuffer(), block.getOffset(), block.getLength());
     trimQueue(queue);
+    queue.appendSection(gateBatchNumber, blocks, offset, OutcomeBlocks.getLength(blocks, offset));
   }
 
-  void forEachBlock(BlockConsumer consumer) {
+  void forEachUnconfirmed(BlockConsumer consumer) {
     for (OutcomeQueue queue : queues) {
-      if (queue != null) {
+      if (queue != null && queue.getLength() > 0) {
         trimQueue(queue);
-        queue.forEachBlock(consumer);
+        queue.forEachUnconfirmed(confirmedSequences, consumer);
       }
     }
   }
 
   /** Removes the confirmed blocks. */
   private void trimQueue(OutcomeQueue queue) {
-    while (queue.hasSeveralBlocks() && isConfirmed.test(queue.getFirstBlock())) {
-      queue.removeFirstSection(DISCARD);
+    while (queue.getLength() > 0
+        && OutcomeQueue.isConfirmed(queue.getArray(), queue.getFirstOffset(), confirmedSequences)) {
+      queue.removeFirstBlock();
     }
     queue.shrinkBuffer();
   }

@@ -1,7 +1,6 @@
 package org.bilbrook.server.replica.outcome;
 
-import org.agrona.DirectBuffer;
-import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.OutcomeBlocks;
 
 /**
  * A queue of sections. A section is a series of outcome blocks, with the number of the batch that
@@ -10,24 +9,23 @@ import org.bilbrook.protocol.OutcomeBlock;
 public final class OutcomeQueue {
   static final int SECTION_HEADER_LENGTH = 2 * Long.BYTES;
 
-  /** Receives blocks; it must not append to the queue that calls it. */
+  /** Receives a block for {@link OutcomeBlocks}; it must not append to the queue that calls it. */
   @FunctionalInterface
   public interface BlockConsumer {
-    void acceptBlock(OutcomeBlock block, long gateBatchNumber);
+    void acceptBlock(byte[] blocks, int offset, long gateBatchNumber);
   }
 
   private final PositionedByteQueue bytes = new PositionedByteQueue();
-  private final OutcomeBlock block = new OutcomeBlock();
 
   public int getLength() {
     return bytes.getLength();
   }
 
-  public void appendSection(long gateBatchNumber, DirectBuffer buffer, int offset, int length) {
+  public void appendSection(long gateBatchNumber, byte[] blocks, int offset, int length) {
     if (length > 0) {
       bytes.appendLong(gateBatchNumber);
       bytes.appendLong(length);
-      bytes.appendBytes(buffer, offset, length);
+      bytes.appendBytes(blocks, offset, length);
     }
   }
 
@@ -38,46 +36,65 @@ public final class OutcomeQueue {
         : bytes.getBuffer().getLong(bytes.getOffset(bytes.getHeadPosition()));
   }
 
-  /** Returns whether anything follows the first block. */
-  boolean hasSeveralBlocks() {
-    return getLength() > 0 && getLength() > SECTION_HEADER_LENGTH + getFirstBlock().getLength();
-  }
-
   void shrinkBuffer() {
     bytes.shrinkBuffer();
   }
 
-  /** Returns the first block; the queue must not be empty. */
-  OutcomeBlock getFirstBlock() {
-    return block.wrap(
-        bytes.getBuffer(), bytes.getOffset(bytes.getHeadPosition()) + SECTION_HEADER_LENGTH);
+  /** Returns the array that the offsets refer to. Both are valid until the queue changes. */
+  public byte[] getArray() {
+    return bytes.getArray();
   }
 
-  public void removeFirstSection(BlockConsumer consumer) {
-    bytes.removeBefore(visitSection(bytes.getHeadPosition(), consumer));
+  /** Returns the offset of the first block; the queue must not be empty. */
+  public int getFirstOffset() {
+    return bytes.getOffset(bytes.getHeadPosition()) + SECTION_HEADER_LENGTH;
   }
 
-  /** Visits the blocks of the first section; the queue must not be empty. */
-  void forEachFirstSectionBlock(BlockConsumer consumer) {
-    visitSection(bytes.getHeadPosition(), consumer);
+  /** Returns the offset after the first section; the queue must not be empty. */
+  public int getFirstSectionLimit() {
+    return getSectionLimit(getFirstOffset());
   }
 
-  void forEachBlock(BlockConsumer consumer) {
-    for (long position = bytes.getHeadPosition(); position < bytes.getTailPosition(); ) {
-      position = visitSection(position, consumer);
+  /** Removes the blocks of the first section that precede {@code offset}. */
+  public void removeBlocksBefore(int offset) {
+    int limit = getFirstSectionLimit();
+    long position = bytes.getHeadPosition() + offset - getFirstOffset();
+    if (offset == limit) {
+      position += SECTION_HEADER_LENGTH;
+    } else {
+      bytes.putLong(position, getFirstGateBatchNumber());
+      bytes.putLong(position + Long.BYTES, limit - offset);
+    }
+    bytes.removeBefore(position);
+  }
+
+  /** Removes the first block; the queue must not be empty. */
+  public void removeFirstBlock() {
+    removeBlocksBefore(getFirstOffset() + OutcomeBlocks.getLength(getArray(), getFirstOffset()));
+  }
+
+  /** Visits the blocks that end after their gateway's element of {@code confirmedSequences}. */
+  void forEachUnconfirmed(long[] confirmedSequences, BlockConsumer consumer) {
+    byte[] blocks = getArray();
+    int endOffset = bytes.getOffset(bytes.getTailPosition());
+    for (int offset = getFirstOffset(); offset < endOffset; offset += SECTION_HEADER_LENGTH) {
+      long gateBatchNumber = bytes.getBuffer().getLong(offset - SECTION_HEADER_LENGTH);
+      for (int limit = getSectionLimit(offset);
+          offset < limit;
+          offset += OutcomeBlocks.getLength(blocks, offset)) {
+        if (!isConfirmed(blocks, offset, confirmedSequences)) {
+          consumer.acceptBlock(blocks, offset, gateBatchNumber);
+        }
+      }
     }
   }
 
-  /** Returns the position of the next section. */
-  private long visitSection(long position, BlockConsumer consumer) {
-    DirectBuffer buffer = bytes.getBuffer();
-    int headerOffset = bytes.getOffset(position);
-    long gateBatchNumber = buffer.getLong(headerOffset);
-    int length = SECTION_HEADER_LENGTH + (int) buffer.getLong(headerOffset + Long.BYTES);
-    int offset = headerOffset + SECTION_HEADER_LENGTH;
-    for (; offset < headerOffset + length; offset += block.getLength()) {
-      consumer.acceptBlock(block.wrap(buffer, offset), gateBatchNumber);
-    }
-    return position + length;
+  static boolean isConfirmed(byte[] blocks, int offset, long[] confirmedSequences) {
+    return OutcomeBlocks.getNextGatewaySequence(blocks, offset) - 1
+        <= confirmedSequences[OutcomeBlocks.getGatewayId(blocks, offset)];
+  }
+
+  private int getSectionLimit(int firstOffset) {
+    return firstOffset + (int) bytes.getBuffer().getLong(firstOffset - Long.BYTES);
   }
 }

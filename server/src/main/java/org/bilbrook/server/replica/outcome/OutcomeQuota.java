@@ -2,9 +2,7 @@ package org.bilbrook.server.replica.outcome;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import org.agrona.collections.MutableLong;
 import org.bilbrook.protocol.Limits;
-import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 
@@ -25,72 +23,66 @@ public final class OutcomeQuota {
   /** The orders whose outcomes, at 2 bytes each, occupy {@link #MIN_RELEASED_LENGTH}. */
   private static final long MIN_RELEASED_ORDER_COUNT = MIN_RELEASED_LENGTH / Short.BYTES;
 
-  /**
-   * A gateway's blocks in two generations. The older is released once all of it is confirmed, so
-   * their sum is an upper bound that needs no state for each block.
-   */
-  private static final class GatewayUsage {
-    MutableLong firmLength = new MutableLong();
-    long olderLength;
-    long olderLastSequence;
-    long newerLength;
-    long lastSequence;
-    long confirmedSequence;
-  }
+  // By gateway, its blocks in two generations. The older is released once all of it is confirmed,
+  // so their sum is an upper bound that needs no state for each block.
+  private final long[] lengths = new long[Limits.MAX_GATEWAY_COUNT];
+  private final long[] olderLengths = new long[Limits.MAX_GATEWAY_COUNT];
+  private final long[] olderLastSequences = new long[Limits.MAX_GATEWAY_COUNT];
+  private final long[] lastSequences = new long[Limits.MAX_GATEWAY_COUNT];
+  private final long[] confirmedSequences = new long[Limits.MAX_GATEWAY_COUNT];
 
-  private final GatewayUsage[] usages = new GatewayUsage[Limits.MAX_GATEWAY_COUNT];
+  /** By gateway, its firm's index in {@link #firmLengths}. */
+  private final int[] firmIndexes = new int[Limits.MAX_GATEWAY_COUNT];
+
+  private long[] firmLengths = new long[0];
   private long totalLength;
 
   public OutcomeQuota() {
-    Arrays.setAll(usages, _ -> new GatewayUsage());
+    applyRegistry(FirmRegistry.NOT_LOADED);
   }
 
   /** Charges each gateway to its firm. A gateway that no firm owns counts as a firm. */
   void applyRegistry(FirmRegistry registry) {
-    for (GatewayUsage usage : usages) {
-      usage.firmLength = new MutableLong();
-    }
+    Arrays.setAll(firmIndexes, gatewayId -> gatewayId);
+    int firmCount = firmIndexes.length;
     for (Firm firm : registry.getFirms()) {
-      var firmLength = new MutableLong();
-      firm.gatewayIds().forEach(gatewayId -> usages[gatewayId].firmLength = firmLength);
+      for (int gatewayId : firm.gatewayIds()) {
+        firmIndexes[gatewayId] = firmCount;
+      }
+      firmCount++;
     }
-    for (GatewayUsage usage : usages) {
-      usage.firmLength.addAndGet(usage.olderLength + usage.newerLength);
+    firmLengths = new long[firmCount];
+    for (int gatewayId = 0; gatewayId < lengths.length; gatewayId++) {
+      firmLengths[firmIndexes[gatewayId]] += lengths[gatewayId];
     }
   }
 
-  /** Charges a committed block, and releases the blocks that it confirms. */
-  void addBlock(OutcomeBlock block) {
-    releaseBlocks(block.getGatewayId(), block.getConfirmedGatewaySequence());
-    GatewayUsage usage = usages[block.getGatewayId()];
-    int length = OutcomeQueue.SECTION_HEADER_LENGTH + block.getLength();
-    usage.lastSequence = block.getNextGatewaySequence() - 1;
-    usage.newerLength += length;
-    addLength(usage, length);
+  /** Charges a committed block whose last outcome is that of {@code lastSequence}. */
+  void addBlock(int gatewayId, long lastSequence, int blockLength) {
+    lastSequences[gatewayId] = lastSequence;
+    addLength(gatewayId, OutcomeQueue.SECTION_HEADER_LENGTH + blockLength);
   }
 
   void releaseBlocks(int gatewayId, long confirmedSequence) {
-    GatewayUsage usage = usages[gatewayId];
-    usage.confirmedSequence = Math.max(usage.confirmedSequence, confirmedSequence);
-    if (confirmedSequence >= usage.olderLastSequence) {
-      long remainingLength = confirmedSequence >= usage.lastSequence ? 0 : usage.newerLength;
-      addLength(usage, remainingLength - usage.olderLength - usage.newerLength);
-      usage.olderLastSequence = usage.lastSequence;
-      usage.olderLength = remainingLength;
-      usage.newerLength = 0;
+    confirmedSequences[gatewayId] = Math.max(confirmedSequences[gatewayId], confirmedSequence);
+    if (confirmedSequence >= olderLastSequences[gatewayId]) {
+      boolean isAllConfirmed = confirmedSequence >= lastSequences[gatewayId];
+      addLength(gatewayId, isAllConfirmed ? -lengths[gatewayId] : -olderLengths[gatewayId]);
+      olderLastSequences[gatewayId] = lastSequences[gatewayId];
+      olderLengths[gatewayId] = lengths[gatewayId];
     }
   }
 
   /** Returns whether a confirmation releases so much that it must not wait for a later block. */
   public boolean shouldLogConfirmation(int gatewayId, long confirmedSequence) {
-    GatewayUsage usage = usages[gatewayId];
-    return confirmedSequence >= usage.lastSequence
-        ? usage.olderLength + usage.newerLength >= MIN_RELEASED_LENGTH
-        : confirmedSequence - usage.confirmedSequence >= MIN_RELEASED_ORDER_COUNT;
+    return confirmedSequence >= lastSequences[gatewayId]
+        ? lengths[gatewayId] >= MIN_RELEASED_LENGTH
+        : confirmedSequence - confirmedSequences[gatewayId] >= MIN_RELEASED_ORDER_COUNT;
   }
 
-  private void addLength(GatewayUsage usage, long length) {
-    usage.firmLength.addAndGet(length);
+  private void addLength(int gatewayId, long length) {
+    lengths[gatewayId] += length;
+    firmLengths[firmIndexes[gatewayId]] += length;
     totalLength += length;
   }
 
@@ -99,8 +91,8 @@ public final class OutcomeQuota {
     gatewayIds.clear();
     long quotaLength = computeQuotaLength();
     if (totalLength > quotaLength) {
-      for (int gatewayId = 0; gatewayId < usages.length; gatewayId++) {
-        if (usages[gatewayId].firmLength.get() > quotaLength) {
+      for (int gatewayId = 0; gatewayId < lengths.length; gatewayId++) {
+        if (firmLengths[firmIndexes[gatewayId]] > quotaLength) {
           gatewayIds.set(gatewayId);
         }
       }
@@ -112,10 +104,9 @@ public final class OutcomeQuota {
    * after {@code unconfirmedCount} unconfirmed orders although its firm is far beyond its quota.
    */
   public boolean mustEvictOutcomes(int gatewayId, long unconfirmedCount) {
-    GatewayUsage usage = usages[gatewayId];
     return unconfirmedCount > Limits.LIMITED_UNCONFIRMED_ORDER_COUNT
-        && usage.olderLength + usage.newerLength > MIN_FIRM_LENGTH
-        && usage.firmLength.get() > 2 * computeQuotaLength();
+        && lengths[gatewayId] > MIN_FIRM_LENGTH
+        && firmLengths[firmIndexes[gatewayId]] > 2 * computeQuotaLength();
   }
 
   private long computeQuotaLength() {

@@ -1,9 +1,8 @@
 package org.bilbrook.server.replica.outcome;
 
 import java.util.Arrays;
-import org.agrona.DirectBuffer;
 import org.bilbrook.protocol.Limits;
-import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.OutcomeBlocks;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.replica.outcome.OutcomeQueue.BlockConsumer;
 
@@ -21,38 +20,47 @@ public final class OutcomeStore {
   /** A snapshot's outcomes are added in sections, so that the shared queue stays short. */
   private static final int MAX_SECTION_LENGTH = 1024 * 1024;
 
-  /** A section leaves the shared queue once it has this many confirmed blocks for each other. */
-  private static final int CONFIRMED_BLOCKS_PER_FILED_BLOCK = 31;
+  /**
+   * Filing a block costs as much as adding dozens, so one is filed for this many added ones, and an
+   * unconfirmed block at the head of the shared queue waits otherwise.
+   */
+  private static final int ADDED_BLOCKS_PER_FILED_BLOCK = 128;
 
-  private final OutcomeQueue recent = new OutcomeQueue();
-  private final OutcomeArchive archive = new OutcomeArchive(this::isConfirmed);
-  private final OutcomeQuota quota = new OutcomeQuota();
+  private static final int MAX_FILING_CREDIT = 64 * ADDED_BLOCKS_PER_FILED_BLOCK;
+
   private final long[] nextSequences = new long[Limits.MAX_GATEWAY_COUNT];
   private final long[] confirmedSequences = new long[Limits.MAX_GATEWAY_COUNT];
-  private final OutcomeBlock block = new OutcomeBlock();
-  private final BlockConsumer archiver = archive::addBlock;
-  private final BlockConsumer confirmationCounter =
-      (candidate, _) ->
-          this.confirmedExcess += isConfirmed(candidate) ? 1 : -CONFIRMED_BLOCKS_PER_FILED_BLOCK;
-  private int confirmedExcess;
+  private final OutcomeQueue recent = new OutcomeQueue();
+  private final OutcomeArchive archive = new OutcomeArchive(confirmedSequences);
+  private final OutcomeQuota quota = new OutcomeQuota();
+
+  /** In added blocks. */
+  private int filingCredit;
 
   public OutcomeStore() {
     Arrays.fill(nextSequences, 1);
   }
 
-  public void addOutcomes(long gateBatchNumber, DirectBuffer buffer, int offset, int length) {
-    int sectionOffset = offset;
-    for (int next = offset; next < offset + length; next += block.getLength()) {
-      if (next - sectionOffset > MAX_SECTION_LENGTH) {
-        addSection(gateBatchNumber, buffer, sectionOffset, next - sectionOffset);
-        sectionOffset = next;
+  public void addOutcomes(long gateBatchNumber, byte[] blocks, int offset, int length) {
+    int limit = offset + length;
+    for (int next = offset; next < limit; ) {
+      int sectionOffset = next;
+      int blockCount = 0;
+      for (; next < limit && next - sectionOffset <= MAX_SECTION_LENGTH; blockCount++) {
+        int blockLength = OutcomeBlocks.getCheckedLength(blocks, next, limit);
+        int gatewayId = OutcomeBlocks.getGatewayId(blocks, next);
+        long nextSequence = OutcomeBlocks.getNextGatewaySequence(blocks, next);
+        long confirmedSequence = OutcomeBlocks.getConfirmedGatewaySequence(blocks, next);
+        quota.releaseBlocks(gatewayId, confirmedSequence);
+        quota.addBlock(gatewayId, nextSequence - 1, blockLength);
+        nextSequences[gatewayId] = nextSequence;
+        recordConfirmation(gatewayId, confirmedSequence);
+        next += blockLength;
       }
-      int gatewayId = block.wrap(buffer, next).checkLength(offset + length).getGatewayId();
-      quota.addBlock(block);
-      nextSequences[gatewayId] = block.getNextGatewaySequence();
-      recordConfirmation(gatewayId, block.getConfirmedGatewaySequence());
+      filingCredit = Math.min(MAX_FILING_CREDIT, filingCredit + blockCount);
+      recent.appendSection(gateBatchNumber, blocks, sectionOffset, next - sectionOffset);
+      trimRecentBlocks();
     }
-    addSection(gateBatchNumber, buffer, sectionOffset, offset + length - sectionOffset);
   }
 
   /** Charges each gateway's outcomes to its firm. */
@@ -78,14 +86,6 @@ public final class OutcomeStore {
     return quota;
   }
 
-  private void addSection(long gateBatchNumber, DirectBuffer buffer, int offset, int length) {
-    recent.appendSection(gateBatchNumber, buffer, offset, length);
-    while (recent.getLength() > MAX_RECENT_LENGTH
-        || (recent.getLength() > MIN_RECENT_LENGTH && isFirstSectionMostlyConfirmed())) {
-      recent.removeFirstSection(archiver);
-    }
-  }
-
   /** Returns a gateway's first sequence number without a committed outcome. */
   public long getNextGatewaySequence(int gatewayId) {
     return nextSequences[gatewayId];
@@ -96,23 +96,28 @@ public final class OutcomeStore {
    * snapshot derives its next sequence number from it.
    */
   public void forEachUnconfirmed(BlockConsumer consumer) {
-    BlockConsumer filter =
-        (candidate, gateBatchNumber) -> {
-          if (!isConfirmed(candidate)) {
-            consumer.acceptBlock(candidate, gateBatchNumber);
+    archive.forEachUnconfirmed(consumer);
+    recent.forEachUnconfirmed(confirmedSequences, consumer);
+  }
+
+  /** Drops or files the oldest blocks of the shared queue. It reads each block once. */
+  private void trimRecentBlocks() {
+    while (recent.getLength() > MIN_RECENT_LENGTH) {
+      boolean isFull = recent.getLength() > MAX_RECENT_LENGTH;
+      byte[] blocks = recent.getArray();
+      int limit = recent.getFirstSectionLimit();
+      int offset = recent.getFirstOffset();
+      for (; offset < limit; offset += OutcomeBlocks.getLength(blocks, offset)) {
+        if (!OutcomeQueue.isConfirmed(blocks, offset, confirmedSequences)) {
+          if (filingCredit < ADDED_BLOCKS_PER_FILED_BLOCK && !isFull) {
+            recent.removeBlocksBefore(offset);
+            return;
           }
-        };
-    archive.forEachBlock(filter);
-    recent.forEachBlock(filter);
-  }
-
-  private boolean isFirstSectionMostlyConfirmed() {
-    confirmedExcess = 0;
-    recent.forEachFirstSectionBlock(confirmationCounter);
-    return confirmedExcess >= 0;
-  }
-
-  private boolean isConfirmed(OutcomeBlock candidate) {
-    return candidate.getNextGatewaySequence() - 1 <= confirmedSequences[candidate.getGatewayId()];
+          filingCredit = Math.max(0, filingCredit - ADDED_BLOCKS_PER_FILED_BLOCK);
+          archive.addBlock(blocks, offset, recent.getFirstGateBatchNumber());
+        }
+      }
+      recent.removeBlocksBefore(limit);
+    }
   }
 }

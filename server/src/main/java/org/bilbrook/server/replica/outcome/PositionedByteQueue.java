@@ -22,6 +22,10 @@ public final class PositionedByteQueue {
     return buffer;
   }
 
+  byte[] getArray() {
+    return buffer.byteArray();
+  }
+
   /** Returns the offset in {@link #getBuffer} of {@code position}, until the next append. */
   public int getOffset(long position) {
     return (int) (position - basePosition);
@@ -43,6 +47,16 @@ public final class PositionedByteQueue {
     ensureSpace(Long.BYTES);
     buffer.putLong(getOffset(tailPosition), value);
     tailPosition += Long.BYTES;
+  }
+
+  void putLong(long position, long value) {
+    buffer.putLong(getOffset(position), value);
+  }
+
+  void appendBytes(byte[] source, int offset, int length) {
+    ensureSpace(length);
+    System.arraycopy(source, offset, getArray(), getOffset(tailPosition), length);
+    tailPosition += length;
   }
 
   public void appendBytes(DirectBuffer source, int offset, int length) {

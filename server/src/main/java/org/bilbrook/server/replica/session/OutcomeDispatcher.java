@@ -8,9 +8,8 @@ import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.bilbrook.protocol.EntryView;
-import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.OutcomeBlocks;
 import org.bilbrook.server.replica.outcome.OutcomeQueue;
-import org.bilbrook.server.replica.outcome.OutcomeQueue.BlockConsumer;
 import org.bilbrook.server.replica.outcome.OutcomeQuota;
 import org.bilbrook.server.replica.outcome.OutcomeStore;
 import org.bilbrook.server.replica.state.ReplicatedState;
@@ -30,7 +29,6 @@ public final class OutcomeDispatcher {
   private final BitSet limitedGatewayIds = new BitSet();
   private final Map<Integer, LongConsumer> preambles = new HashMap<>();
   private final Int2ObjectHashMap<OutcomeResend> resendsByGateway = new Int2ObjectHashMap<>();
-  private final BlockConsumer liveSender = this::sendLiveBlock;
 
   public OutcomeDispatcher(ReplicatedState state, LeaderSessions sessions) {
     this.store = state.getOutcomes();
@@ -44,7 +42,7 @@ public final class OutcomeDispatcher {
 
   public void onEntryApplied(EntryView entry) {
     DirectBuffer blocks = entry.getOutcomes();
-    unsent.appendSection(entry.getNextBatchNumber() - 1, blocks, 0, blocks.capacity());
+    unsent.appendSection(entry.getNextBatchNumber() - 1, blocks.byteArray(), 0, blocks.capacity());
   }
 
   /** Schedules all unconfirmed outcomes of a gateway to be sent again. */
@@ -63,7 +61,7 @@ public final class OutcomeDispatcher {
 
   public void dispatchOutcomes(long releasedBatchNumber) {
     while (unsent.getFirstGateBatchNumber() <= releasedBatchNumber) {
-      unsent.removeFirstSection(liveSender);
+      sendFirstSection();
     }
     // The outcomes of earlier terms are not in the live queue, so a rewind must cover them all.
     if (!rewoundGatewayIds.isEmpty() && inheritedBatchNumber <= releasedBatchNumber) {
@@ -128,16 +126,16 @@ public final class OutcomeDispatcher {
   private void resendOutcomes(long releasedBatchNumber) {
     rewoundGatewayIds.stream().forEach(this::restartResend);
     store.forEachUnconfirmed(
-        (block, gateBatchNumber) -> {
-          if (rewoundGatewayIds.get(block.getGatewayId())
-              && gateBatchNumber <= releasedBatchNumber) {
-            LongConsumer preamble = preambles.remove(block.getGatewayId());
+        (blocks, offset, gateBatchNumber) -> {
+          int gatewayId = OutcomeBlocks.getGatewayId(blocks, offset);
+          if (rewoundGatewayIds.get(gatewayId) && gateBatchNumber <= releasedBatchNumber) {
+            LongConsumer preamble = preambles.remove(gatewayId);
             if (preamble != null) {
-              preamble.accept(block.getFirstGatewaySequence());
+              preamble.accept(OutcomeBlocks.getFirstGatewaySequence(blocks, offset));
             }
-            OutcomeResend resend = resendsByGateway.get(block.getGatewayId());
+            OutcomeResend resend = resendsByGateway.get(gatewayId);
             if (resend != null) {
-              resend.addBlock(block);
+              resend.addBlock(blocks, offset);
             }
           }
         });
@@ -147,25 +145,36 @@ public final class OutcomeDispatcher {
     rewoundGatewayIds.clear();
   }
 
-  private void sendLiveBlock(OutcomeBlock block, long gateBatchNumber) {
-    if (rewoundGatewayIds.get(block.getGatewayId())) {
-      return;
+  private void sendFirstSection() {
+    byte[] blocks = unsent.getArray();
+    int limit = unsent.getFirstSectionLimit();
+    boolean isAnyResent = !rewoundGatewayIds.isEmpty() || !resendsByGateway.isEmpty();
+    for (int offset = unsent.getFirstOffset(), length; offset < limit; offset += length) {
+      length = OutcomeBlocks.getLength(blocks, offset);
+      int gatewayId = OutcomeBlocks.getGatewayId(blocks, offset);
+      if (isAnyResent && addToResend(gatewayId, blocks, offset, length)) {
+        continue;
+      }
+      // Without a link nothing is lost, since a logon or a resumption rewinds the gateway.
+      Source source = sessions.getSourceOf(gatewayId);
+      if (source != null && source.link != null) {
+        source.link.addOutcomeBlock(blocks, offset, length);
+      }
     }
-    OutcomeResend resend = resendsByGateway.get(block.getGatewayId());
-    if (resend == null) {
-      sendBlock(block);
-    } else {
-      // The queue must not grow, or a resend to a fast gateway would never end.
-      resend.addBlock(block);
-      resend.sendQueuedBlocks(block.getLength());
-    }
+    unsent.removeBlocksBefore(limit);
   }
 
-  /** Without a link nothing is lost, since a logon or a resumption rewinds the gateway. */
-  private void sendBlock(OutcomeBlock block) {
-    Source source = sessions.getSourceOf(block.getGatewayId());
-    if (source != null && source.link != null) {
-      source.link.addOutcomeBlock(block);
+  /** Returns whether a running or scheduled resend of the gateway covers the live block. */
+  private boolean addToResend(int gatewayId, byte[] blocks, int offset, int length) {
+    if (rewoundGatewayIds.get(gatewayId)) {
+      return true;
     }
+    OutcomeResend resend = resendsByGateway.get(gatewayId);
+    if (resend != null) {
+      // The queue must not grow, or a resend to a fast gateway would never end.
+      resend.addBlock(blocks, offset);
+      resend.sendQueuedBlocks(length);
+    }
+    return resend != null;
   }
 }

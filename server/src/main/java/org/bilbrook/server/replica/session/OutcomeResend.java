@@ -1,6 +1,6 @@
 package org.bilbrook.server.replica.session;
 
-import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.OutcomeBlocks;
 import org.bilbrook.server.replica.outcome.OutcomeQueue;
 
 /**
@@ -18,11 +18,11 @@ final class OutcomeResend {
     this.link = link;
   }
 
-  void addBlock(OutcomeBlock block) {
+  void addBlock(byte[] blocks, int offset) {
     if (creditLength > 0 && isDrained()) {
-      sendBlock(block);
+      sendBlock(blocks, offset);
     } else {
-      queue.appendSection(0, block.getBuffer(), block.getOffset(), block.getLength());
+      queue.appendSection(0, blocks, offset, OutcomeBlocks.getLength(blocks, offset));
     }
   }
 
@@ -30,7 +30,8 @@ final class OutcomeResend {
   void sendQueuedBlocks(int length) {
     creditLength += length;
     while (creditLength > 0 && !isDrained()) {
-      queue.removeFirstSection((block, _) -> sendBlock(block));
+      sendBlock(queue.getArray(), queue.getFirstOffset());
+      queue.removeFirstBlock();
     }
   }
 
@@ -38,8 +39,9 @@ final class OutcomeResend {
     return queue.getLength() == 0;
   }
 
-  private void sendBlock(OutcomeBlock block) {
-    creditLength -= block.getLength();
-    link.addOutcomeBlock(block);
+  private void sendBlock(byte[] blocks, int offset) {
+    int length = OutcomeBlocks.getLength(blocks, offset);
+    creditLength -= length;
+    link.addOutcomeBlock(blocks, offset, length);
   }
 }

@@ -5,7 +5,6 @@ import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayList;
-import org.bilbrook.protocol.OutcomeBlock;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LimitedGatewaysEncoder;
@@ -227,9 +226,9 @@ public final class SourceLink {
     this.commitIndex = commitIndex;
   }
 
-  void addOutcomeBlock(OutcomeBlock block) {
-    int length = block.getLength();
-    outcomes.putBytes(outcomesLength, block.getBuffer(), block.getOffset(), length);
+  void addOutcomeBlock(byte[] blocks, int offset, int length) {
+    outcomes.checkLimit(outcomesLength + length);
+    System.arraycopy(blocks, offset, outcomes.byteArray(), outcomesLength, length);
     outcomesLength += length;
     if (outcomesLength >= OUTCOMES_FLUSH_LENGTH) {
       flushOutcomes();

@@ -18,6 +18,7 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.MarketEvent;
 import org.bilbrook.protocol.MessageSchema;
+import org.bilbrook.protocol.OutcomeBlocks;
 import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.protocol.sbe.control.AnnouncedStateRecordDecoder;
 import org.bilbrook.protocol.sbe.control.ClockHistoryRecordDecoder;
@@ -130,12 +131,12 @@ public final class ReplicatedState {
     var entry = new ExpandableArrayBuffer(256 * 1024);
     var outcomesLimit = new MutableInteger(EntryView.HEADER_LENGTH);
     outcomes.forEachUnconfirmed(
-        (block, _) ->
-            entry.putBytes(
-                outcomesLimit.getAndAdd(block.getLength()),
-                block.getBuffer(),
-                block.getOffset(),
-                block.getLength()));
+        (blocks, offset, _) -> {
+          int length = OutcomeBlocks.getLength(blocks, offset);
+          entry.checkLimit(outcomesLimit.get() + length);
+          System.arraycopy(
+              blocks, offset, entry.byteArray(), outcomesLimit.getAndAdd(length), length);
+        });
     int limit = outcomesLimit.get();
     var control = new ControlWriter(entry);
     control.startAt(limit);
@@ -337,7 +338,7 @@ public final class ReplicatedState {
     streams.applyEntry(entry);
     horizonNs = entry.getHorizonNs();
     DirectBuffer blocks = entry.getOutcomes();
-    outcomes.addOutcomes(nextBatchNumber - 1, blocks, 0, blocks.capacity());
+    outcomes.addOutcomes(nextBatchNumber - 1, blocks.byteArray(), 0, blocks.capacity());
   }
 
   private void applyControlRecord(DirectBuffer buffer, int offset, int length) {

@@ -4,15 +4,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.MutableLong;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OutcomeBlock;
+import org.bilbrook.protocol.OutcomeBlocks;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
@@ -70,7 +74,7 @@ class OutcomeStoreTest {
   void keepsLastBlockThatConfirmsItself() {
     var buffer = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
     int length = OutcomeBlock.writeRefusals(buffer, 0, 0, 1, 5, 5, RefusalReason.HALTED);
-    store.addOutcomes(1, buffer, 0, length);
+    store.addOutcomes(1, buffer.byteArray(), 0, length);
 
     assertEquals(length, sumLengths(id -> id == 0));
   }
@@ -84,7 +88,7 @@ class OutcomeStoreTest {
       int length =
           OutcomeBlock.writeRefusals(
               buffer, 0, 0, sequence, 1, confirmedSequence, RefusalReason.HALTED);
-      store.addOutcomes(1, buffer, 0, length);
+      store.addOutcomes(1, buffer.byteArray(), 0, length);
       assertFalse(isLimited(0));
     }
   }
@@ -99,10 +103,48 @@ class OutcomeStoreTest {
     assertEquals(10 * BLOCK_LENGTH, sumLengths(id -> id == OTHER_GATEWAY_ID));
     long[] nextSequences = new long[OTHER_GATEWAY_ID + 1];
     store.forEachUnconfirmed(
-        (block, _) -> nextSequences[block.getGatewayId()] = block.getNextGatewaySequence());
+        (blocks, offset, _) ->
+            nextSequences[OutcomeBlocks.getGatewayId(blocks, offset)] =
+                OutcomeBlocks.getNextGatewaySequence(blocks, offset));
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       assertEquals(BLOCKS_PER_GATEWAY * ORDERS_PER_BLOCK + 1, nextSequences[gatewayId]);
     }
+  }
+
+  @Test
+  void keepsExactlyUnconfirmedBlocksWithTheirBatchNumbers() {
+    var random = new SplittableRandom(1);
+    var buffer = new UnsafeBuffer(new byte[1 << 16]);
+    int gatewayCount = 200;
+    List<ArrayDeque<List<Long>>> expectedBlocks =
+        Stream.generate(ArrayDeque<List<Long>>::new).limit(gatewayCount).toList();
+    long[] confirmedSequences = new long[gatewayCount];
+    short[] indexes = new short[8];
+    for (long batchNumber = 1; batchNumber <= 2000; batchNumber++) {
+      int length = 0;
+      for (int id = 0; id < gatewayCount; id += 1 + random.nextInt(1 + id / 10)) {
+        long sequence = store.getNextGatewaySequence(id);
+        int count = 1 + random.nextInt(indexes.length);
+        // A tenth of the gateways confirm rarely, so that their blocks are filed.
+        if (id % 10 != 0 || random.nextInt(300) == 0) {
+          confirmedSequences[id] = Math.max(confirmedSequences[id], sequence - 1 - id);
+        }
+        long confirmedSequence = confirmedSequences[id];
+        length +=
+            OutcomeBlock.writeAcknowledgements(
+                buffer, length, id, sequence, count, confirmedSequence, 1, 0, indexes, 0);
+        expectedBlocks.get(id).removeIf(block -> block.getFirst() - 1 <= confirmedSequence);
+        expectedBlocks.get(id).add(List.of(sequence + count, batchNumber));
+      }
+      store.addOutcomes(batchNumber, buffer.byteArray(), 0, length);
+    }
+
+    store.forEachUnconfirmed(
+        (blocks, offset, batchNumber) ->
+            assertEquals(
+                expectedBlocks.get(OutcomeBlocks.getGatewayId(blocks, offset)).poll(),
+                List.of(OutcomeBlocks.getNextGatewaySequence(blocks, offset), batchNumber)));
+    assertTrue(expectedBlocks.stream().allMatch(ArrayDeque::isEmpty));
   }
 
   private boolean isLimited(int gatewayId) {
@@ -118,7 +160,7 @@ class OutcomeStoreTest {
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       writeBlocks(buffer, 0, gatewayId, blockCount);
       for (int index = 0; index < blockCount && (index == 0 || !isLimited(gatewayId)); index++) {
-        store.addOutcomes(1, buffer, index * BLOCK_LENGTH, BLOCK_LENGTH);
+        store.addOutcomes(1, buffer.byteArray(), index * BLOCK_LENGTH, BLOCK_LENGTH);
       }
     }
   }
@@ -130,7 +172,7 @@ class OutcomeStoreTest {
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       length = writeBlocks(buffer, length, gatewayId, BLOCKS_PER_GATEWAY);
     }
-    store.addOutcomes(1, buffer, 0, length);
+    store.addOutcomes(1, buffer.byteArray(), 0, length);
   }
 
   private static int writeBlocks(UnsafeBuffer buffer, int offset, int gatewayId, int blockCount) {
@@ -156,8 +198,11 @@ class OutcomeStoreTest {
   private long sumLengths(IntPredicate isGatewayIncluded) {
     var length = new MutableLong();
     store.forEachUnconfirmed(
-        (block, _) ->
-            length.addAndGet(isGatewayIncluded.test(block.getGatewayId()) ? block.getLength() : 0));
+        (blocks, offset, _) ->
+            length.addAndGet(
+                isGatewayIncluded.test(OutcomeBlocks.getGatewayId(blocks, offset))
+                    ? OutcomeBlocks.getLength(blocks, offset)
+                    : 0));
     return length.get();
   }
 
