@@ -217,6 +217,33 @@ public final class BatchWriter {
     }
   }
 
+  /**
+   * Like {@link #addRecordHeader}, for the first {@code count} elements of the first three arrays.
+   *
+   * @param offsetsNs the corrected times minus the base time
+   * @param declaredBoundsNs indexed by gateway id
+   */
+  public void addRecordHeaders(
+      int[] gatewayIds, int[] offsetsNs, int[] lengths, int[] declaredBoundsNs, int count) {
+    if (count == 0) {
+      return;
+    }
+    int firstIndex = addedCount;
+    System.arraycopy(offsetsNs, 0, timeOffsetsNs, firstIndex, count);
+    System.arraycopy(lengths, 0, payloadLengths, firstIndex, count);
+    int[] indexes = sourceIndexes;
+    int lengthSum = 0;
+    for (int i = 0; i < count; i++) {
+      indexes[firstIndex + i] = findOrAddSource(gatewayIds[i], declaredBoundsNs[gatewayIds[i]]);
+      lengthSum += lengths[i];
+    }
+    payloadsLength += lengthSum;
+    addedCount += count;
+    if (addedCount == recordCount) {
+      finishBatch();
+    }
+  }
+
   /** Adds the next record as the end of the session of {@code gatewayId}; it counts as a result. */
   public void addSessionEnd(int gatewayId) {
     addRecordHeader(gatewayId, baseTimeNs, BatchView.SESSION_END_BOUND, 0);

@@ -68,6 +68,23 @@ public final class OrderRecord {
     return buffer.getShort(offset + PAYLOAD_LENGTH_OFFSET, LITTLE_ENDIAN) & 0xffff & ~LENGTH_MASK;
   }
 
+  /** Returns the header of the record at {@code offset}, which two bytes must precede. */
+  public static long getHeader(DirectBuffer buffer, int offset) {
+    return buffer.getLong(offset + HEADER_LENGTH - Long.BYTES, LITTLE_ENDIAN) >>> Short.SIZE;
+  }
+
+  public static int getTimeOffsetNs(long header) {
+    return (int) header;
+  }
+
+  public static int getPayloadLength(long header) {
+    return (int) (header >>> Integer.SIZE) & LENGTH_MASK;
+  }
+
+  public static int getFlags(long header) {
+    return (int) (header >>> Integer.SIZE) & ~LENGTH_MASK;
+  }
+
   /** Returns the length of the record at {@code offset}, header included. */
   public static int getRecordLength(DirectBuffer buffer, int offset) {
     return HEADER_LENGTH + getPayloadLength(buffer, offset);

@@ -53,7 +53,6 @@ final class LeaderWarmUp {
               new HostMarketClock(clock, 0),
               clock,
               Runnable::run,
-              Runnable::run,
               random));
   private final ConnectionHandler handler = sequencer.acceptSource(connection);
   private final long[] nextSequences = new long[GATEWAY_COUNT];

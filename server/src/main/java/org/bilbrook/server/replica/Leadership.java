@@ -127,7 +127,6 @@ final class Leadership {
             state.getOutcomes()::getNextGatewaySequence,
             model,
             services.random(),
-            services.orderingExecutor(),
             new ResultLabeler(
                 state.getStreams().copyTable(), state::resolveRecipient, services.random()));
     events = new EventWriter(state, halt, utcOffsets);

@@ -1,12 +1,9 @@
 package org.bilbrook.server.replica;
 
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.protocol.BatchCipher;
@@ -53,14 +50,7 @@ public final class ReplicaService {
     var outcomeQueries = new OutcomeQueryChannel();
     BatchDistributor distributor = ReleaseService.start(context, log, outcomeQueries);
     Sequencer sequencer =
-        startSequencer(
-            context,
-            network,
-            log,
-            distributor,
-            outcomeQueries,
-            modelExecutor,
-            startOrderingThread(context));
+        startSequencer(context, network, log, distributor, outcomeQueries, modelExecutor);
     PlacementService.start(
         context, log, sequencer::isLeader, sequencer::getIngressReports, distributor);
     return sequencer;
@@ -73,8 +63,7 @@ public final class ReplicaService {
       ReplicatedLog log,
       BatchDistributor distributor,
       OutcomeQueryChannel outcomeQueries,
-      Executor modelExecutor,
-      Executor orderingExecutor) {
+      Executor modelExecutor) {
     var sequencer =
         new Sequencer(
             new Sequencer.Services(
@@ -84,7 +73,6 @@ public final class ReplicaService {
                 context.getMarketClock(),
                 network.getClock(),
                 modelExecutor,
-                orderingExecutor,
                 context.createRandom()),
             outcomeQueries,
             context.getTopology());
@@ -102,23 +90,6 @@ public final class ReplicaService {
   private static void runWarmUps() {
     BatchCipher.warmUp();
     LeaderWarmUp.runWarmUp();
-  }
-
-  /** One waiting task suffices, because each orders whichever keys are pending. */
-  private static Executor startOrderingThread(NodeContext context) {
-    var executor =
-        new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(1),
-            Thread.ofPlatform().name("ordering").daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    // Otherwise the sequencer's thread would create it, and pass on its own CPU.
-    executor.prestartCoreThread();
-    context.closeOnShutdown(executor::shutdownNow);
-    return executor;
   }
 
   private static void listenForSources(NodeContext context, Network network, Sequencer sequencer) {

@@ -76,8 +76,6 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
    *
    * @param distributor its duty cycle is run by the sequencer
    * @param modelExecutor runs computations of up to seconds
-   * @param orderingExecutor may order the keys of a large batch while the sequencer reads its
-   *     records; it may also discard the task
    * @param random draws the tie seeds, which firms must not be able to predict, and the leadership
    *     identifiers, which must not repeat
    */
@@ -88,7 +86,6 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       MarketClock marketClock,
       NanoClock monotonicClock,
       Executor modelExecutor,
-      Executor orderingExecutor,
       RandomGenerator random) {}
 
   private final Services services;

@@ -32,7 +32,6 @@ public final class WarmUpLog implements ReplicatedLog {
             marketClock,
             monotonicClock,
             _ -> {},
-            Runnable::run,
             random));
   }
 

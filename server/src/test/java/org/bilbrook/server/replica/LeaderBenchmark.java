@@ -47,7 +47,6 @@ final class LeaderBenchmark {
                 new HostMarketClock(clock, 0),
                 clock,
                 modelTasks::add,
-                Runnable::run,
                 new SplittableRandom(1)));
     sequencer.doWork();
     for (int sourceId = 0; sourceId < SyntheticSource.SOURCE_COUNT; sourceId++) {

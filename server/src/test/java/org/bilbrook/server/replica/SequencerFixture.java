@@ -73,7 +73,6 @@ final class SequencerFixture implements BatchDistributor {
                 new LeaderClock(),
                 simulation.getClock(),
                 Runnable::run,
-                Runnable::run,
                 simulation.getRandom()));
     if (isFromSnapshot) {
       sequencer.restoreSnapshot(snapshot);

@@ -80,7 +80,6 @@ public final class SimulatedLeader {
                 marketClock,
                 simulation.getClock(),
                 Runnable::run,
-                Runnable::run,
                 new LeaderRandom()),
             outcomeQueries,
             topology);

@@ -71,7 +71,6 @@ final class ReplicaHost extends ServiceHost {
             new ObservedLog(replica, cluster.checker, cluster.bug, cluster.haltsAfterRestore),
             FaultyDistributor.plantBug(distributor, cluster.bug),
             outcomeQueries,
-            Runnable::run,
             Runnable::run);
     PlacementService.start(
         getContext(), replica, sequencer::isLeader, sequencer::getIngressReports, distributor);

@@ -1,191 +1,245 @@
 package org.bilbrook.server.replica.merge;
 
-import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
 import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 
-import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.UnsafeApi;
 import org.bilbrook.core.ordering.BatchOrderer;
+import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.PackedStamps;
 
 /**
- * Pairs the sorted keys of one batch with the queued records, and writes the batch's records.
+ * Orders the selected keys of one batch, and writes the batch's records.
  *
- * <p>Each gateway has a <i>group</i> of consecutive slots, one for each of its records in the
- * batch. The slots are filled from the runs in arrival order, which needs only the gateways' record
- * counts and so can overlap with the sort. Each sorted key then takes the next slot of its gateway.
- * No pass waits for one order's cache miss before the next order's; see journal/merge-layout.md.
+ * <p>Each gateway has a <i>group</i> of consecutive slots, one for each of its orders in the batch.
+ * Each sorted key takes the next slot of its gateway. No pass waits for one order's cache miss
+ * before the next order's; see journal/leader-merge-cost.md.
  */
 final class BatchAssembler {
   private static final int SHORT_COPY_LENGTH = 48;
-  private static final int RUNS_PER_PREFETCH = 32;
-  private static final int MAX_PREFETCH_LENGTH = 2048;
+  private static final int PAYLOADS_PER_PREFETCH = 128;
 
+  private final BatchOrderer orderer = new BatchOrderer();
   private final PackedStamps stamps = new PackedStamps();
+  private final long[] keys = new long[PendingTimes.MAX_SELECTED_COUNT];
 
-  // By slot.
-  private final long[] payloadLocations = new long[Limits.MAX_BATCH_RECORD_COUNT];
-  private final long[] stampsNs = new long[Limits.MAX_BATCH_RECORD_COUNT];
+  /** For each slot: its payload's offset and length, then its stamp minus its corrected time. */
+  private final long[] slots = new long[2 * PendingTimes.MAX_SELECTED_COUNT];
 
   // By batch index.
-  private final short[] slots = new short[Limits.MAX_BATCH_RECORD_COUNT];
-  private final long[] stampOffsetsNs = new long[Limits.MAX_BATCH_RECORD_COUNT];
+  private final int[] gatewayIds = new int[PendingTimes.MAX_SELECTED_COUNT];
+  private final int[] timeOffsetsNs = new int[PendingTimes.MAX_SELECTED_COUNT];
+  private final long[] stampOffsetsNs = new long[PendingTimes.MAX_SELECTED_COUNT];
+  private final int[] payloadOffsets = new int[Limits.MAX_BATCH_RECORD_COUNT];
+  private final int[] payloadLengths = new int[Limits.MAX_BATCH_RECORD_COUNT];
 
   // By gateway.
-  private final int[] recordCounts = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] groupCounts = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] groupCursors = new int[Limits.MAX_GATEWAY_COUNT];
-  private final int[] groupEnds = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] declaredBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
 
-  // The runs whose records are read next.
-  private final int[] selectedRunIndexes = new int[RUNS_PER_PREFETCH];
-  private final int[] selectedCounts = new int[RUNS_PER_PREFETCH];
-  private final int[] lineOffsets =
-      new int[RUNS_PER_PREFETCH * (MAX_PREFETCH_LENGTH / CACHE_LINE_LENGTH + 1)];
+  private final int[] groupGatewayIds = new int[Limits.MAX_GATEWAY_COUNT + 1];
+  private final int[] penaltiesNs;
+  private final int[] movementsNs;
+  private int groupCount;
+  private int orderCount;
 
-  /** The union of the taken records' flags. */
-  private int flags;
+  /** The union of the taken orders' descriptors. */
+  private long descriptorBits;
 
   /** Keeps the compiler from removing the prefetching loads. */
   private int prefetchSum;
 
-  /** Counts a record of {@code gatewayId}, and returns true for its first in this batch. */
-  boolean countRecord(int gatewayId) {
-    return recordCounts[gatewayId]++ == 0;
+  /** Both arrays are by gateway; {@code movementsNs} is how far the model may move a time. */
+  BatchAssembler(int[] penaltiesNs, int[] movementsNs) {
+    this.penaltiesNs = penaltiesNs;
+    this.movementsNs = movementsNs;
   }
 
-  /** Puts the group of {@code gatewayId} at {@code firstSlot}, and returns its record count. */
-  int startGroup(int gatewayId, int firstSlot, int declaredBoundNs) {
-    groupCursors[gatewayId] = firstSlot;
-    groupEnds[gatewayId] = firstSlot;
-    declaredBoundsNs[gatewayId] = declaredBoundNs;
-    return recordCounts[gatewayId];
-  }
-
-  /** Moves each gateway's head records into its slots, once every group is started. */
-  void takeRecords(RunBuffer runs, int recordCount) {
-    flags = 0;
-    for (int runIndex = 0, takenCount = 0; takenCount < recordCount; ) {
-      int selectedCount = 0;
-      while (selectedCount < RUNS_PER_PREFETCH && takenCount < recordCount) {
-        Run run = runs.getRun(Objects.checkIndex(runIndex, runs.getCount()));
-        int count = run.isFinished ? 0 : Math.min(run.queuedCount, recordCounts[run.gatewayId]);
-        recordCounts[run.gatewayId] -= count;
-        takenCount += count;
-        selectedRunIndexes[selectedCount] = runIndex++;
-        selectedCounts[selectedCount] = count;
-        selectedCount += Integer.signum(count);
-      }
-      prefetchRecords(runs, selectedCount);
-      for (int i = 0; i < selectedCount; i++) {
-        Run run = runs.getRun(selectedRunIndexes[i]);
-        takeFromRun(runs, run, groupEnds[run.gatewayId], selectedCounts[i]);
-        groupEnds[run.gatewayId] += selectedCounts[i];
-      }
+  /** Fills the keys and slots from {@code selection}, which {@code times} has not removed yet. */
+  void takeOrders(RunSelection selection, RunBuffer runs, PendingTimes times) {
+    orderCount = selection.getOrderCount();
+    descriptorBits = 0;
+    countGroups(selection);
+    int slot = 0;
+    for (int i = 0; i < groupCount; i++) {
+      int gatewayId = groupGatewayIds[i];
+      slot += groupCounts[gatewayId];
+      groupCursors[gatewayId] = slot;
+      // BoundLimits keeps the sum within an int.
+      declaredBoundsNs[gatewayId] =
+          Math.toIntExact(
+              times.getClampNs(gatewayId) + declaredBoundsNs[gatewayId] + movementsNs[gatewayId]);
+    }
+    // Filling the groups from their ends leaves each cursor at its group's first slot.
+    for (int i = selection.getRunCount() - 1; i >= 0; i--) {
+      Run run = selection.getRun(i);
+      int count = selection.getCount(i);
+      groupCursors[run.gatewayId] -= count;
+      takeFromRun(
+          runs.getBytes(),
+          runs.getOffset(run),
+          run,
+          count,
+          times.getBaseTimeNs(),
+          times.getShiftNs(run.gatewayId));
     }
   }
 
-  /**
-   * Loads the cache lines of the selected records. Parsing finds each record from the previous one,
-   * so by itself it would wait for one line at a time.
-   */
-  private void prefetchRecords(RunBuffer runs, int selectedCount) {
-    byte[] records = runs.getRecords().byteArray();
-    int lineCount = 0;
-    for (int i = 0; i < selectedCount; i++) {
-      Run run = runs.getRun(selectedRunIndexes[i]);
-      int offset = runs.getRecordOffset(run);
-      int length = Math.min(MAX_PREFETCH_LENGTH, selectedCounts[i] * run.meanRecordLength);
-      for (int end = offset + length + CACHE_LINE_LENGTH;
-          offset < end;
-          offset += CACHE_LINE_LENGTH) {
-        lineOffsets[lineCount++] = Math.min(offset, records.length - 1);
-      }
-    }
-    int sum = prefetchSum;
-    for (int i = 0; i < lineCount; i++) {
-      sum += records[lineOffsets[i]];
-    }
-    prefetchSum = sum;
+  /** Returns the number of gateways with an order in the batch. */
+  int getGroupCount() {
+    return groupCount;
   }
 
-  private void takeFromRun(RunBuffer runs, Run run, int firstSlot, int count) {
-    DirectBuffer records = runs.getRecords();
-    long baseStampNs = run.baseStampNs;
-    int firstOffset = runs.getRecordOffset(run);
-    int offset = firstOffset;
-    int runFlags = 0;
-    for (int slot = firstSlot; slot < firstSlot + count; slot++) {
-      int payloadLength = OrderRecord.getPayloadLength(records, offset);
-      runFlags |= OrderRecord.getFlags(records, offset);
-      stampsNs[slot] = baseStampNs + OrderRecord.getTimeOffsetNs(records, offset);
-      offset += OrderRecord.HEADER_LENGTH;
-      payloadLocations[slot] = (long) offset << Integer.SIZE | payloadLength;
-      offset += payloadLength;
-    }
-    run.recordPosition += offset - firstOffset;
-    flags |= runFlags;
-    run.queuedCount -= count;
+  int getGroupGatewayId(int groupIndex) {
+    return groupGatewayIds[groupIndex];
   }
 
-  /** Writes the record headers of the sorted {@code keys}. */
-  void writeOrderHeaders(
-      BatchWriter batch, long[] keys, int orderCount, long baseTimeNs, int[] penaltiesNs) {
-    for (int batchIndex = 0; batchIndex < orderCount; batchIndex++) {
-      int gatewayId = BatchOrderer.getGatewayId(keys[batchIndex]);
-      int slot = takeSlot(gatewayId, batchIndex);
-      long correctedTimeNs =
-          baseTimeNs + BatchOrderer.getKeyOffsetNs(keys[batchIndex]) - penaltiesNs[gatewayId];
-      stampOffsetsNs[batchIndex] = stampsNs[slot] - correctedTimeNs;
-      batch.addRecordHeader(
-          gatewayId, correctedTimeNs, declaredBoundsNs[gatewayId], (int) payloadLocations[slot]);
-    }
+  int getOrderCount(int gatewayId) {
+    return groupCounts[gatewayId];
   }
 
-  /** Returns whether a taken record may be a cancel-only order. */
+  /** Returns whether a taken order is cancel-only. */
   boolean hasMarks() {
-    return (flags & OrderRecord.CANCEL_ONLY_FLAG) != 0;
+    return OrderIndex.isCancelOnly(descriptorBits);
   }
 
-  void writeMarks(BatchWriter batch, DirectBuffer records, int orderCount) {
+  /** Orders the taken keys, and writes their record headers. */
+  void writeOrderHeaders(BatchWriter batch, PreparedModel model, long baseTimeNs, long tieSeed) {
+    orderer.orderKeys(keys, orderCount, model, baseTimeNs, tieSeed);
+    assignSlots();
+    batch.addRecordHeaders(gatewayIds, timeOffsetsNs, payloadLengths, declaredBoundsNs, orderCount);
+  }
+
+  void writeMarks(BatchWriter batch, DirectBuffer records) {
     for (int batchIndex = 0; batchIndex < orderCount; batchIndex++) {
-      int payloadOffset = (int) (payloadLocations[slots[batchIndex]] >>> Integer.SIZE);
-      if (OrderRecord.getFlags(records, payloadOffset - OrderRecord.HEADER_LENGTH) != 0) {
+      int recordOffset = payloadOffsets[batchIndex] - OrderRecord.HEADER_LENGTH;
+      if (OrderRecord.getFlags(records, recordOffset) != 0) {
         batch.markCancelOnly(batchIndex);
       }
     }
   }
 
-  /** Writes a result, whose payload omits the first {@code hiddenLength} bytes of its body. */
-  void writeResultHeader(
-      BatchWriter batch, int batchIndex, int gatewayId, long baseTimeNs, int hiddenLength) {
-    int slot = takeSlot(gatewayId, batchIndex);
-    payloadLocations[slot] += ((long) hiddenLength << Integer.SIZE) - hiddenLength;
-    batch.addRecordHeader(gatewayId, baseTimeNs, 0, (int) payloadLocations[slot]);
-  }
-
-  private int takeSlot(int gatewayId, int batchIndex) {
-    int slot = groupCursors[gatewayId]++;
-    slots[batchIndex] = (short) slot;
-    return slot;
+  /** Sets the payload of the result at {@code batchIndex}, for {@link #copyPayloads}. */
+  void setResultPayload(int batchIndex, int payloadOffset, int payloadLength) {
+    payloadOffsets[batchIndex] = payloadOffset;
+    payloadLengths[batchIndex] = payloadLength;
   }
 
   /**
-   * Gathers the payloads at {@code offset}. A short one is copied with a fixed length, which needs
-   * neither a call nor an unpredictable branch; the next payload overwrites the excess, and up to
-   * {@link #SHORT_COPY_LENGTH} bytes after the last are undefined.
+   * Gathers the payloads at {@code offset}. Up to {@link #SHORT_COPY_LENGTH} bytes after the last
+   * are undefined.
    */
   void copyPayloads(byte[] records, byte[] target, int offset, int recordCount) {
     int targetOffset = offset;
-    for (int batchIndex = 0; batchIndex < recordCount; batchIndex++) {
-      long location = payloadLocations[slots[batchIndex]];
-      int sourceOffset = (int) (location >>> Integer.SIZE);
-      int length = (int) location;
+    for (int first = 0; first < recordCount; first += PAYLOADS_PER_PREFETCH) {
+      int end = Math.min(recordCount, first + PAYLOADS_PER_PREFETCH);
+      prefetchPayloads(records, first, end);
+      targetOffset = copyPayloadRange(records, target, targetOffset, first, end);
+    }
+  }
+
+  /** Writes each order's stamp minus its corrected time, and returns the offset after them. */
+  int writeStampOffsets(MutableDirectBuffer buffer, int offset, BatchWriter batch, int count) {
+    return stamps.writeStampOffsets(buffer, offset, batch, stampOffsetsNs, count);
+  }
+
+  /** Lists the selected gateways, with their order counts and the largest bound of their runs. */
+  private void countGroups(RunSelection selection) {
+    for (int i = 0; i < groupCount; i++) {
+      groupCounts[groupGatewayIds[i]] = 0;
+      declaredBoundsNs[groupGatewayIds[i]] = 0;
+    }
+    groupCount = 0;
+    for (int i = 0; i < selection.getRunCount(); i++) {
+      int count = selection.getCount(i);
+      if (count > 0) {
+        Run run = selection.getRun(i);
+        int gatewayId = run.gatewayId;
+        groupGatewayIds[groupCount] = gatewayId;
+        groupCount += groupCounts[gatewayId] == 0 ? 1 : 0;
+        groupCounts[gatewayId] += count;
+        declaredBoundsNs[gatewayId] = Math.max(declaredBoundsNs[gatewayId], run.boundNs);
+      }
+    }
+  }
+
+  private void takeFromRun(
+      byte[] bytes, int offset, Run run, int count, long baseTimeNs, int shiftNs) {
+    long[] slotKeys = keys;
+    long[] slotValues = slots;
+    int gatewayId = run.gatewayId;
+    int firstSlot = groupCursors[gatewayId];
+    int firstPayloadOffset = offset + run.recordsDistance + OrderRecord.HEADER_LENGTH;
+    long keyShiftNs = shiftNs - baseTimeNs;
+    long stampShiftNs = run.baseStampNs - baseTimeNs + penaltiesNs[gatewayId];
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      int entryOffset = offset + i * OrderIndex.ENTRY_LENGTH;
+      long descriptor = OrderIndex.getDescriptor(bytes, entryOffset);
+      long keyOffsetNs = Math.max(0, OrderIndex.getTimeNs(bytes, entryOffset) + keyShiftNs);
+      int slot = firstSlot + i;
+      slotKeys[slot] = BatchOrderer.packEntry(keyOffsetNs, gatewayId);
+      slotValues[2 * slot] =
+          (long) (firstPayloadOffset + OrderIndex.getRecordOffset(descriptor)) << Integer.SIZE
+              | OrderIndex.getPayloadLength(descriptor);
+      slotValues[2 * slot + 1] =
+          stampShiftNs + OrderIndex.getTimeOffsetNs(descriptor) - keyOffsetNs;
+      bits |= descriptor;
+    }
+    descriptorBits |= bits;
+  }
+
+  private void assignSlots() {
+    long[] sortedKeys = keys;
+    long[] slotValues = slots;
+    int[] cursors = groupCursors;
+    int[] penalties = penaltiesNs;
+    int[] ids = gatewayIds;
+    int[] times = timeOffsetsNs;
+    int[] offsets = payloadOffsets;
+    int[] lengths = payloadLengths;
+    long[] stampOffsets = stampOffsetsNs;
+    for (int index = 0, count = orderCount; index < count; index++) {
+      long key = sortedKeys[index];
+      int gatewayId = BatchOrderer.getGatewayId(key);
+      int slot = cursors[gatewayId]++;
+      long location = slotValues[2 * slot];
+      ids[index] = gatewayId;
+      times[index] = (int) BatchOrderer.getKeyOffsetNs(key) - penalties[gatewayId];
+      offsets[index] = (int) (location >>> Integer.SIZE);
+      lengths[index] = (int) location;
+      stampOffsets[index] = slotValues[2 * slot + 1];
+    }
+  }
+
+  /** The copying loop is too long for the processor to overlap many of its cache misses. */
+  private void prefetchPayloads(byte[] records, int first, int end) {
+    int[] offsets = payloadOffsets;
+    int maxOffset = records.length - 1;
+    int sum = prefetchSum;
+    for (int index = first; index < end; index++) {
+      int offset = offsets[index];
+      sum += records[offset - 1] + records[Math.min(offset + SHORT_COPY_LENGTH - 1, maxOffset)];
+    }
+    prefetchSum = sum;
+  }
+
+  /**
+   * A short payload is copied with a fixed length, which needs neither a call nor an unpredictable
+   * branch; the next payload overwrites the excess.
+   */
+  private int copyPayloadRange(byte[] records, byte[] target, int offset, int first, int end) {
+    int[] offsets = payloadOffsets;
+    int[] lengths = payloadLengths;
+    int targetOffset = offset;
+    for (int index = first; index < end; index++) {
+      int sourceOffset = offsets[index];
+      int length = lengths[index];
       // One range check replaces the twelve that a VarHandle would make.
       int sourceSpace = records.length - SHORT_COPY_LENGTH - sourceOffset;
       int targetSpace = target.length - SHORT_COPY_LENGTH - targetOffset;
@@ -202,10 +256,6 @@ final class BatchAssembler {
       }
       targetOffset += length;
     }
-  }
-
-  /** Writes each order's stamp minus its corrected time, and returns the offset after them. */
-  int writeStampOffsets(MutableDirectBuffer buffer, int offset, BatchWriter batch, int orderCount) {
-    return stamps.writeStampOffsets(buffer, offset, batch, stampOffsetsNs, orderCount);
+    return targetOffset;
   }
 }

@@ -1,5 +1,7 @@
 package org.bilbrook.server.replica.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import org.agrona.MutableDirectBuffer;
 import org.bilbrook.core.ordering.SequenceRule;
 import org.bilbrook.protocol.OutcomeBlock;
@@ -9,13 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's list of one gateway's runs that lack outcomes, in gateway sequence. The {@link
- * SequenceRule} gives the orders ascending times, which wait apart from them in {@link
- * PendingTimes}. Each sorted time takes the head order.
+ * SequenceRule} gives the orders ascending times, from which {@link PendingTimes} selects each
+ * batch.
  *
  * <p>If each stamp is within {@code b} of its order's true time, and true times follow the
- * sequence, then so is the latest stamp up to that order. A declared bound is therefore the largest
- * bound among the runs that still have an order or a time pending, or whose time a later order has
- * taken.
+ * sequence, then so is the latest stamp up to that order. A run's bound therefore includes that of
+ * the earlier run whose time one of its orders may have taken.
  */
 final class GatewayQueue {
   private final int gatewayId;
@@ -32,10 +33,11 @@ final class GatewayQueue {
   private long lastTimeNs = SequenceRule.NO_TIME_NS;
   private int lastTimeBoundNs;
 
-  private long maximaScanNumber;
-  private int maxBoundNs;
-  private int maxPayloadLength;
+  /** The number of records in the last batch that have no outcome block yet. */
   private int takenCount;
+
+  /** The number of accepted results that are in no batch yet. */
+  int queuedResultCount;
 
   /** Whether the merger lists this queue as having outcomes for the next entry. */
   boolean isListed;
@@ -67,10 +69,6 @@ final class GatewayQueue {
 
   long getConfirmedSequence() {
     return confirmedSequence;
-  }
-
-  int getMaxPayloadLength() {
-    return maxPayloadLength;
   }
 
   @Nullable Run getFirstRun() {
@@ -129,7 +127,6 @@ final class GatewayQueue {
     }
     lastRun = run;
     nextInputSequence += run.undecidedCount;
-    includeInMaxima(run);
   }
 
   /**
@@ -149,7 +146,7 @@ final class GatewayQueue {
     Run last = lastRun;
     if (last == null
         || last.refusalReason == null
-        || !progress.equals(last.progress)
+        || !progress.equals(requireNonNull(last.fragment).progress)
         || last.undecidedCount > Integer.MAX_VALUE - count) {
       return false;
     }
@@ -171,38 +168,17 @@ final class GatewayQueue {
   /** Discards every order without an outcome. */
   void clear() {
     for (; firstRun != null; firstRun = firstRun.next) {
-      firstRun.isFinished = true;
+      firstRun.finishRun();
     }
     lastRun = null;
+    queuedResultCount = 0;
     nextInputSequence = nextOutcomeSequence;
     lastTimeNs = SequenceRule.NO_TIME_NS;
   }
 
-  /** Forgets the maxima once in each scan, which then includes every unfinished run again. */
-  void resetMaxima(long scanNumber) {
-    if (maximaScanNumber != scanNumber) {
-      maximaScanNumber = scanNumber;
-      maxBoundNs = 0;
-      maxPayloadLength = 0;
-    }
-  }
-
-  void includeInMaxima(Run run) {
-    maxBoundNs = Math.max(maxBoundNs, run.boundNs);
-    maxPayloadLength = Math.max(maxPayloadLength, run.maxPayloadLength);
-  }
-
-  /**
-   * Prepares for a batch, and returns how many of its records are this gateway's.
-   *
-   * @param movementNs how far the ordering may move this gateway's times
-   * @param indexOffset where this gateway's group of slots starts
-   */
-  int startBatch(BatchAssembler assembler, long movementNs, int indexOffset) {
-    // BoundLimits keeps the sum within an int.
-    int declaredBoundNs = Math.toIntExact(maxBoundNs + movementNs);
-    takenCount = assembler.startGroup(gatewayId, indexOffset, declaredBoundNs);
-    return takenCount;
+  /** Notes that {@code count} more records of the batch are this gateway's. */
+  void addTakenRecords(int count) {
+    takenCount += count;
   }
 
   /**
@@ -240,6 +216,7 @@ final class GatewayQueue {
       if (run.undecidedCount > 0) {
         break;
       }
+      run.finishRun();
     }
     if (firstRun == null) {
       lastRun = null;

@@ -1,17 +1,13 @@
 package org.bilbrook.server.replica.merge;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayQueue;
-import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.core.ordering.SequenceRule;
 import org.bilbrook.protocol.BatchWriter;
@@ -69,10 +65,9 @@ public final class OrderMerger {
   private final IntArrayQueue endedGatewayIds = new IntArrayQueue(-1);
   private final BitSet unloggedConfirmationGatewayIds = new BitSet();
   private final RunBuffer runs = new RunBuffer();
-  private final PayloadLengthReader payloadLengths = new PayloadLengthReader(queues, runs);
+  private final ResultReader results = new ResultReader(queues, runs);
   private final RunScanner scanner = new RunScanner();
-  private final ConcurrentOrderer orderer;
-  private final BatchAssembler assembler = new BatchAssembler();
+  private final BatchAssembler assembler = new BatchAssembler(penaltiesNs, movementsNs);
   private final BatchWriter batch = new BatchWriter();
   private final ResultLabeler labeler;
   private final PendingTimes times;
@@ -81,8 +76,6 @@ public final class OrderMerger {
   private PreparedModel model;
   private byte[] unpublishedModel = NO_MODEL;
   private long modelVersion;
-  private long scanNumber;
-  private int maxPayloadLength;
   private int maxPenaltyNs;
   private int listedCount;
   private int orderCount;
@@ -100,11 +93,9 @@ public final class OrderMerger {
       IntToLongFunction committedGatewaySequences,
       PublishableModel model,
       RandomGenerator seedSource,
-      Executor orderingExecutor,
       ResultLabeler labeler) {
     this.labeler = labeler;
-    orderer = new ConcurrentOrderer(orderingExecutor);
-    this.times = new PendingTimes(horizonNs, payloadLengths, seedSource);
+    this.times = new PendingTimes(horizonNs, runs, seedSource);
     // Created together, so that they are neighbours in memory.
     Arrays.setAll(queues, id -> new GatewayQueue(id, committedGatewaySequences.applyAsLong(id)));
     this.model = model.prepared();
@@ -146,6 +137,11 @@ public final class OrderMerger {
     return times.getBaseTimeNs() - maxPenaltyNs;
   }
 
+  /** Returns the span of market time whose orders nearly fill a batch, at the recent rate. */
+  public long estimateFullSpanNs() {
+    return times.estimateFullSpanNs();
+  }
+
   public long getHorizonNs() {
     return times.getHorizonNs();
   }
@@ -172,7 +168,7 @@ public final class OrderMerger {
   public boolean isFull() {
     return times.getCount() > MAX_HELD_ORDER_COUNT
         || runs.getCount() > MAX_HELD_RUN_COUNT
-        || runs.getRecordBytes() > MAX_HELD_BYTES;
+        || runs.getRecordBytes() - times.getCount() * OrderIndex.ENTRY_LENGTH > MAX_HELD_BYTES;
   }
 
   /** Discards a gateway's orders without an outcome. */
@@ -236,7 +232,8 @@ public final class OrderMerger {
   /**
    * Queues the orders of a run that are not yet known, which after a failover may be none.
    *
-   * @return false, with nothing queued, if the run would leave a gap in its gateway's sequence
+   * @return false, with nothing queued, if the run would leave a gap in its gateway's sequence, or
+   *     would queue orders and results of one gateway together
    * @throws FormatException if the records are malformed; nothing is queued
    */
   public boolean addRun(
@@ -245,7 +242,8 @@ public final class OrderMerger {
       FragmentProgress progress,
       long fragmentNumber,
       boolean isHalted) {
-    GatewayQueue queue = queues[header.gatewayId()];
+    int gatewayId = header.gatewayId();
+    GatewayQueue queue = queues[gatewayId];
     long knownCount = queue.getNextInputSequence() - header.firstGatewaySequence();
     if (knownCount < 0) {
       return false;
@@ -257,6 +255,11 @@ public final class OrderMerger {
     int newCount = header.count() - (int) knownCount;
     RunKind kind = header.kind();
     boolean hasOrders = kind == RunKind.ORDERS || kind == RunKind.RESENT_ORDERS;
+    if (kind == RunKind.RESULTS
+        ? times.hasOrders(gatewayId)
+        : hasOrders && queue.queuedResultCount > 0) {
+      return false;
+    }
     RefusalReason reason;
     if (kind == RunKind.RESULTS) {
       scanner.scanRecords(header, recordsOffset, (int) knownCount);
@@ -265,13 +268,13 @@ public final class OrderMerger {
     }
     if (hasOrders && !isHalted) {
       scanner.scanRecords(header, recordsOffset, (int) knownCount);
-      reason = scanner.findRefusalReason(header, getHorizonNs(), movementsNs[header.gatewayId()]);
+      reason = scanner.findRefusalReason(header, getHorizonNs(), movementsNs[gatewayId]);
     } else {
       reason = hasOrders ? RefusalReason.HALTED : RefusalReason.fromCode(header.refusalReason());
     }
     if (reason == null) {
       int limit = recordsOffset + header.recordsLength();
-      Run run = addAccepted(header, scanner.getFirstNewOffset(), limit, newCount);
+      Run run = addOrders(header, queue, limit, newCount);
       appendRun(queue, run, progress, fragmentNumber);
     } else if (reason == RefusalReason.RATE_LIMITED) {
       // See FragmentWriter.addRateLimitRefusals.
@@ -325,8 +328,7 @@ public final class OrderMerger {
 
   private static void appendRun(
       GatewayQueue queue, Run run, FragmentProgress progress, long fragmentNumber) {
-    run.progress = progress;
-    run.fragmentNumber = fragmentNumber;
+    run.fragment = progress.addRun(fragmentNumber);
     queue.addRun(run);
   }
 
@@ -344,8 +346,7 @@ public final class OrderMerger {
       long closedThroughNs,
       long batchNumber,
       long firstSequence) {
-    times.selectKeys(closedThroughNs - model.getMaxEarlyShiftNs(), maxPayloadLength);
-    orderCount = times.getSelectedCount();
+    takeOrders(times.selectKeys(closedThroughNs - model.getMaxEarlyShiftNs()));
     int resultCount = countFittingResults();
     recordCount = orderCount + resultCount;
     sessionEndCount = endedGatewayIds.size();
@@ -366,12 +367,7 @@ public final class OrderMerger {
       unpublishedModel = NO_MODEL;
     }
     long tieSeed = times.drawTieSeed();
-    long[] keys = times.getSelectedKeys();
-    countRecords(keys);
-    orderer.startOrdering(keys, orderCount, model, baseTimeNs, tieSeed);
-    startGroups();
-    assembler.takeRecords(runs, recordCount);
-    boolean hasMarks = orderCount > 0 && assembler.hasMarks();
+    boolean hasMarks = assembler.hasMarks();
     if (hasMarks) {
       batch.reserveMarks();
     }
@@ -386,27 +382,16 @@ public final class OrderMerger {
         tieSeed,
         orderCount,
         resultCount + sessionEndCount);
-    orderer.awaitKeys();
-    assembler.writeOrderHeaders(batch, keys, orderCount, baseTimeNs, penaltiesNs);
+    assembler.writeOrderHeaders(batch, model, baseTimeNs, tieSeed);
     if (hasMarks) {
-      assembler.writeMarks(batch, runs.getRecords(), orderCount);
+      assembler.writeMarks(batch, runs.getRecords());
     }
-    for (int index = orderCount; index < recordCount; index++) {
-      assembler.writeResultHeader(
-          batch,
-          index,
-          resultGatewayIds.pollInt(),
-          baseTimeNs,
-          labeler.getHiddenLength(index - orderCount));
-    }
+    writeResultHeaders(baseTimeNs);
     while (!endedGatewayIds.isEmpty()) {
       batch.addSessionEnd(endedGatewayIds.pollInt());
     }
     assembler.copyPayloads(
-        runs.getRecords().byteArray(),
-        buffer.byteArray(),
-        batch.getFirstPayloadOffset(),
-        recordCount);
+        runs.getBytes(), buffer.byteArray(), batch.getFirstPayloadOffset(), recordCount);
     return batch.getLength();
   }
 
@@ -429,8 +414,7 @@ public final class OrderMerger {
   }
 
   /**
-   * Writes all outcomes that are due, and updates the {@link FragmentProgress} of every run that
-   * remains.
+   * Writes all outcomes that are due, which updates the {@link FragmentProgress} of their runs.
    *
    * @return the offset after the last outcome block
    */
@@ -447,32 +431,8 @@ public final class OrderMerger {
         listQueue(queue);
       }
     }
-    scanRuns();
-    return limit;
-  }
-
-  /** Frees the finished runs, and derives bounds and retained fragments from the others. */
-  private void scanRuns() {
-    scanNumber++;
-    maxPayloadLength = 0;
-    for (int i = 0; i < runs.getCount(); i++) {
-      Run run = runs.getRun(i);
-      if (run.isFinished) {
-        continue;
-      }
-      GatewayQueue queue = queues[run.gatewayId];
-      queue.resetMaxima(scanNumber);
-      if (run.undecidedCount > 0) {
-        requireNonNull(run.progress).retainFragment(run.fragmentNumber);
-      } else if (run.refusalReason != null
-          || run.maxTimeNs < times.getMinPendingTimeNs(run.gatewayId)) {
-        run.isFinished = true;
-        continue;
-      }
-      queue.includeInMaxima(run);
-      maxPayloadLength = Math.max(maxPayloadLength, run.maxPayloadLength);
-    }
     runs.removeFinishedRuns();
+    return limit;
   }
 
   private void listQueue(GatewayQueue queue) {
@@ -482,32 +442,37 @@ public final class OrderMerger {
     }
   }
 
-  /** Lists the gateways of the batch, and counts their records. */
-  private void countRecords(long[] keys) {
-    var results = resultGatewayIds.iterator();
-    for (int i = 0; i < recordCount; i++) {
-      int gatewayId = i < orderCount ? BatchOrderer.getGatewayId(keys[i]) : results.nextValue();
-      if (assembler.countRecord(gatewayId)) {
-        listQueue(queues[gatewayId]);
-      }
+  private void takeOrders(RunSelection selection) {
+    orderCount = selection.getOrderCount();
+    assembler.takeOrders(selection, runs, times);
+    times.removeSelection();
+    for (int i = 0; i < assembler.getGroupCount(); i++) {
+      int gatewayId = assembler.getGroupGatewayId(i);
+      queues[gatewayId].addTakenRecords(assembler.getOrderCount(gatewayId));
+      listQueue(queues[gatewayId]);
     }
   }
 
-  private void startGroups() {
-    int indexOffset = 0;
-    for (int i = 0; i < listedCount; i++) {
-      int gatewayId = listedGatewayIds[i];
-      long movementNs = movementsNs[gatewayId] + times.getClampNs(gatewayId);
-      indexOffset += queues[gatewayId].startBatch(assembler, movementNs, indexOffset);
+  /** A result's payload in the batch omits the part of its body that the labeler has hidden. */
+  private void writeResultHeaders(long baseTimeNs) {
+    results.startPass();
+    for (int index = orderCount; index < recordCount; index++) {
+      int gatewayId = resultGatewayIds.pollInt();
+      int offset = results.takeOffset(gatewayId);
+      int hiddenLength = labeler.getHiddenLength(index - orderCount);
+      int length = OrderRecord.getPayloadLength(runs.getRecords(), offset) - hiddenLength;
+      assembler.setResultPayload(index, offset + OrderRecord.HEADER_LENGTH + hiddenLength, length);
+      batch.addRecordHeader(gatewayId, baseTimeNs, 0, length);
+      listQueue(queues[gatewayId]);
     }
   }
 
   private int countFittingResults() {
     int resultCount = 0;
     int byteCount = 0;
-    payloadLengths.startPass();
+    results.startPass();
     for (var iterator = resultGatewayIds.iterator(); iterator.hasNext(); resultCount++) {
-      int offset = payloadLengths.readOffset(iterator.nextValue());
+      int offset = results.readOffset(iterator.nextValue());
       byteCount += OrderRecord.getPayloadLength(runs.getRecords(), offset);
       byteCount += OrderRecord.getFlags(runs.getRecords(), offset) == 0 ? 0 : LABEL_LENGTH;
       if (resultCount + endedGatewayIds.size() == MAX_RESULT_COUNT
@@ -520,13 +485,13 @@ public final class OrderMerger {
 
   private void labelResults(int resultCount, long firstSequence, long batchNumber) {
     labeler.startBatch();
-    payloadLengths.startPass();
+    results.startPass();
     var iterator = resultGatewayIds.iterator();
     for (int index = 0; index < resultCount; index++) {
       int gatewayId = iterator.nextValue();
       labeler.addResult(
           runs.getRecords(),
-          payloadLengths.readOffset(gatewayId),
+          results.readOffset(gatewayId),
           gatewayId,
           firstSequence + index,
           batchNumber);
@@ -550,41 +515,39 @@ public final class OrderMerger {
       if (isRefused) {
         addRefusals(queue, count, RefusalReason.UNKNOWN_RECIPIENT, 0, 0, progress, fragmentNumber);
       } else {
-        appendRun(queue, addAccepted(header, firstOffset, offset, count), progress, fragmentNumber);
+        Run run = runs.addRun(queue.getGatewayId(), null, count);
+        runs.addRecords(run, 0, buffer, firstOffset, offset - firstOffset);
+        for (int i = 0; i < count; i++) {
+          resultGatewayIds.addInt(run.gatewayId);
+        }
+        queue.queuedResultCount += count;
+        appendRun(queue, run, progress, fragmentNumber);
       }
     }
   }
 
-  private Run addAccepted(RunHeaderDecoder header, int firstOffset, int limit, int count) {
-    DirectBuffer buffer = header.buffer();
-    int gatewayId = header.gatewayId();
-    int longestLength = scanner.getMaxPayloadLength();
-    int offset = firstOffset;
-    Run run = runs.addRun(gatewayId, null, count);
-    runs.addRecords(buffer, offset, limit - offset);
-    run.maxPayloadLength = longestLength;
-    maxPayloadLength = Math.max(maxPayloadLength, longestLength);
-    run.meanRecordLength = header.recordsLength() / header.count();
+  /**
+   * Copies the {@code count} scanned orders, which end at {@code limit}, and assigns their times.
+   */
+  private Run addOrders(RunHeaderDecoder header, GatewayQueue queue, int limit, int count) {
+    Run run = runs.addRun(queue.getGatewayId(), null, count);
+    int offset = scanner.getFirstNewOffset();
+    runs.addRecords(run, count * OrderIndex.ENTRY_LENGTH, header.buffer(), offset, limit - offset);
     run.baseStampNs = header.baseStampNs();
-    run.boundNs = header.boundNs();
-    if (header.kind() == RunKind.RESULTS) {
-      for (int i = 0; i < run.queuedCount; i++) {
-        resultGatewayIds.addInt(gatewayId);
-      }
-      return run;
-    }
-    long baseTimeNs = header.baseStampNs() - header.correctionNs();
-    SequenceRule rule = sequenceRules[gatewayId];
-    GatewayQueue queue = queues[gatewayId];
+    long baseTimeNs = run.baseStampNs - header.correctionNs();
+    SequenceRule rule = sequenceRules[run.gatewayId];
     long minTimeNs = baseTimeNs + scanner.getMinNewTimeOffsetNs();
     long timeNs = queue.startTimes(minTimeNs);
-    times.ensureCapacity(run.queuedCount);
-    for (; offset < limit; offset += OrderRecord.getRecordLength(buffer, offset)) {
-      timeNs = rule.assignTimeNs(timeNs, baseTimeNs + OrderRecord.getTimeOffsetNs(buffer, offset));
-      times.addTime(gatewayId, timeNs);
+    long[] descriptors = scanner.getDescriptors();
+    byte[] bytes = runs.getBytes();
+    int indexOffset = runs.getOffset(run);
+    for (int i = 0; i < count; i++) {
+      timeNs = rule.assignTimeNs(timeNs, baseTimeNs + OrderIndex.getTimeOffsetNs(descriptors[i]));
+      OrderIndex.writeEntry(
+          bytes, indexOffset + i * OrderIndex.ENTRY_LENGTH, timeNs, descriptors[i]);
     }
-    run.maxTimeNs = timeNs;
-    run.boundNs = queue.recordTimes(minTimeNs, timeNs, run.boundNs + rule.pausePenaltyNs());
+    run.boundNs = queue.recordTimes(minTimeNs, timeNs, header.boundNs() + rule.pausePenaltyNs());
+    times.addRun(run);
     return run;
   }
 }

@@ -1,23 +1,24 @@
 package org.bilbrook.server.replica.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.bilbrook.core.ordering.BatchOrderer;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.protocol.Limits;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The times of the accepted orders that are in no batch yet. A time's key is the time less its
- * gateway's shape offset, plus its penalty; each batch takes the keys below a new horizon.
+ * Selects each batch from the accepted orders that are in no batch yet. An order's key is its time
+ * less its gateway's shape offset, plus its penalty; each batch takes the keys below a new horizon.
+ *
+ * <p>A gateway's times ascend, so a batch takes a prefix of its runs. The cost therefore follows
+ * the selected runs, however many remain; see journal/leader-merge-cost.md.
  *
  * <p>A model change or a failover can leave a key below the previous horizon. It is clamped to that
  * horizon, and the distance widens its gateway's declared bound. {@link RunScanner} limits that
  * distance.
- *
- * <p>The times are normally unsorted, and a few passes select a batch. If they are too many, or the
- * passes cannot fill a batch, they move to {@link SortedTimes} until few remain. Its merge costs
- * several times as much for each key, so it selects only a batch that no estimated span fills.
  */
 public final class PendingTimes {
   /**
@@ -28,39 +29,52 @@ public final class PendingTimes {
   public static final int MAX_SELECTED_BYTES = 1024 * 1024;
 
   private static final long MAX_SPAN_NS = 1L << 30;
-  private static final int MAX_UNSORTED_COUNT = 8 * MAX_SELECTED_COUNT;
-  private static final int MAX_SPAN_ESTIMATE_COUNT = 3;
+  private static final long NO_TIME_NS = Long.MAX_VALUE / 2;
 
-  /** An estimated span with fewer keys does not justify its passes over all times. */
-  private static final int MIN_ESTIMATED_KEY_COUNT = MAX_SELECTED_COUNT / 4;
+  /** An estimated span aims at this share of a batch, so that it rarely exceeds one. */
+  private static final double TARGET_LOAD = 0.95;
 
-  private final long[] selectedKeys = new long[MAX_SELECTED_COUNT + 1];
+  /** A span with this share of a batch is not worth another pass. */
+  private static final double MIN_FULL_LOAD = 0.9;
+
+  /** After this many interpolations, the search for a span bisects. */
+  private static final int MAX_INTERPOLATION_COUNT = 3;
+
+  private static final long MAX_FULL_SPAN_NS = 50_000_000;
+
+  /** The weight that the earlier batches keep in the estimate of the order rate. */
+  private static final double DECAY_FACTOR = 0.5;
+
+  // By gateway: the key minus the time, and the first queued order's run and time.
   private final int[] shiftsNs = new int[Limits.MAX_GATEWAY_COUNT];
-  private final long[] clampsNs = new long[Limits.MAX_GATEWAY_COUNT];
-  private final SortedTimes sorted = new SortedTimes(shiftsNs);
-  private final long[] selectedTimesNs = new long[MAX_SELECTED_COUNT];
-  private final PayloadLengthReader payloadLengths;
-  private final IntUnaryOperator maxPayloadLengths;
+  private final @Nullable Run[] headRuns = new Run[Limits.MAX_GATEWAY_COUNT];
+  private final long[] headTimesNs = new long[Limits.MAX_GATEWAY_COUNT];
+
+  private final int[] dueGatewayIds = new int[Limits.MAX_GATEWAY_COUNT + 1];
+  private final RunBuffer runs;
+  private final RunSelection selection;
   private final RandomGenerator seedSource;
-  private long[] timesNs = new long[1024];
-  private short[] gatewayIds = new short[1024];
+
+  /** One more than the highest gateway id that has had an order. */
+  private int gatewayIdLimit;
+
   private int count;
-  private int selectedCount;
   private long baseTimeNs;
   private long horizonNs;
-  private boolean hasClamps;
+  private double recentSpanNs = MAX_FULL_SPAN_NS;
+  private double recentLoad;
 
   // The last key whose orders exceeded one batch, and the seed that all of their batches share.
   private long splitKeyNs = Long.MIN_VALUE;
   private long splitTieSeed;
 
-  public PendingTimes(
-      long horizonNs, PayloadLengthReader payloadLengths, RandomGenerator seedSource) {
-    this.payloadLengths = payloadLengths;
-    maxPayloadLengths = payloadLengths::getMaxLength;
+  PendingTimes(long horizonNs, RunBuffer runs, RandomGenerator seedSource) {
+    this.runs = runs;
+    selection = new RunSelection(runs, shiftsNs);
     this.seedSource = seedSource;
     this.baseTimeNs = horizonNs;
     this.horizonNs = horizonNs;
+    Arrays.fill(headTimesNs, NO_TIME_NS);
   }
 
   void setModel(PreparedModel model) {
@@ -70,79 +84,78 @@ public final class PendingTimes {
   }
 
   int getCount() {
-    return count + sorted.getCount();
+    return count;
   }
 
-  /** Reserves space for {@code extraCount} calls of {@link #addTime}. */
-  void ensureCapacity(int extraCount) {
-    if (count + extraCount > timesNs.length) {
-      timesNs = Arrays.copyOf(timesNs, 2 * (count + extraCount));
-      gatewayIds = Arrays.copyOf(gatewayIds, timesNs.length);
+  boolean hasOrders(int gatewayId) {
+    return headTimesNs[gatewayId] != NO_TIME_NS;
+  }
+
+  /** Adds a run of orders, which must also follow its gateway's earlier runs as their successor. */
+  void addRun(Run run) {
+    count += run.queuedCount;
+    if (!hasOrders(run.gatewayId)) {
+      setHeadRun(run.gatewayId, run);
+      gatewayIdLimit = Math.max(gatewayIdLimit, run.gatewayId + 1);
     }
-  }
-
-  void addTime(int gatewayId, long timeNs) {
-    timesNs[count] = timeNs;
-    gatewayIds[count++] = (short) gatewayId;
   }
 
   void removeGateway(int gatewayId) {
-    if (count > MAX_SELECTED_COUNT) {
-      // The gateways of a failed ingress are removed together, and each would cost a pass.
-      sortTimes();
+    for (Run run = headRuns[gatewayId]; run != null; run = run.next) {
+      count -= run.queuedCount;
     }
-    sorted.removeGateway(gatewayId);
-    int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      if (gatewayIds[i] != gatewayId) {
-        timesNs[keptCount] = timesNs[i];
-        gatewayIds[keptCount++] = gatewayIds[i];
-      }
-    }
-    count = keptCount;
+    setHeadRun(gatewayId, null);
   }
 
   /**
    * Advances the horizon toward {@code targetNs}, as far as one batch can hold, and selects the
-   * keys that it passes.
-   *
-   * @param maxPayloadLength the longest pending payload
+   * keys that it passes. {@link #removeSelection} must follow.
    */
-  void selectKeys(long targetNs, int maxPayloadLength) {
+  RunSelection selectKeys(long targetNs) {
     if (targetNs - horizonNs > MAX_SPAN_NS) {
       // After a long stop, steps of one span would take long to reach the first key.
       horizonNs = Math.clamp(findMinKeyNs(), horizonNs, targetNs);
     }
-    // Equal keys that were split over batches keep their clamps until the horizon passes them.
-    if (hasClamps && horizonNs > baseTimeNs) {
-      Arrays.fill(clampsNs, 0);
-      hasClamps = false;
-    }
+    long startNs = horizonNs;
     baseTimeNs = horizonNs;
-    selectedCount = 0;
-    if (getCount() == 0 || targetNs <= baseTimeNs) {
+    selection.clear();
+    if (count == 0 || targetNs <= baseTimeNs) {
       horizonNs = Math.max(horizonNs, targetNs);
       baseTimeNs = horizonNs;
-      return;
+    } else if (isTieSplit() || !trySelectSpan(Math.min(targetNs - baseTimeNs, MAX_SPAN_NS))) {
+      selectEqualKeys();
     }
-    long spanNs = Math.min(targetNs - baseTimeNs, MAX_SPAN_NS);
-    if (sorted.getCount() > 0 || count > MAX_UNSORTED_COUNT) {
-      sortTimes();
+    if (horizonNs > startNs) {
+      recentSpanNs = DECAY_FACTOR * recentSpanNs + Math.min(horizonNs - startNs, MAX_FULL_SPAN_NS);
+      recentLoad = DECAY_FACTOR * recentLoad + selection.getLoad();
     }
-    long estimatedSpanNs = isTieSplit() ? 0 : estimateSpanNs(spanNs, maxPayloadLength);
-    if (estimatedSpanNs > 0) {
-      horizonNs = baseTimeNs + estimatedSpanNs;
-      takeSortedTimes(horizonNs);
-      selectSpan(estimatedSpanNs);
-    } else {
-      sortTimes();
-      if (isTieSplit() || !trySelectSortedSpan(spanNs)) {
-        selectEqualKeys();
+    return selection;
+  }
+
+  /** Removes the selected orders from their runs. */
+  void removeSelection() {
+    count -= selection.getOrderCount();
+    for (int i = 0; i < selection.getRunCount(); i++) {
+      Run run = selection.getRun(i);
+      int selectedCount = selection.getCount(i);
+      if (selectedCount > 0) {
+        run.queuedCount -= selectedCount;
+        run.position += (long) selectedCount * OrderIndex.ENTRY_LENGTH;
+        run.recordsDistance -= selectedCount * OrderIndex.ENTRY_LENGTH;
+        @Nullable Run head = run;
+        while (head != null && head.queuedCount == 0) {
+          head = head.next;
+        }
+        setHeadRun(run.gatewayId, head);
       }
     }
-    if (sorted.getCount() <= MAX_SELECTED_COUNT) {
-      takeSortedTimes(Long.MAX_VALUE);
-    }
+  }
+
+  /** Returns the span that nearly fills a batch at the recent order rate, at most 50 ms. */
+  long estimateFullSpanNs() {
+    return TARGET_LOAD * recentSpanNs >= recentLoad * MAX_FULL_SPAN_NS
+        ? MAX_FULL_SPAN_NS
+        : 1 + (long) (TARGET_LOAD * recentSpanNs / recentLoad);
   }
 
   void continueSplitTie(long tieSeed) {
@@ -152,16 +165,7 @@ public final class PendingTimes {
 
   /** Returns the tie seed for the last selection: a new one, unless it is part of a split tie. */
   long drawTieSeed() {
-    return selectedCount > 0 && isTieSplit() ? splitTieSeed : seedSource.nextLong();
-  }
-
-  /** Returns the selected keys, packed for {@link BatchOrderer}. */
-  long[] getSelectedKeys() {
-    return selectedKeys;
-  }
-
-  int getSelectedCount() {
-    return selectedCount;
+    return selection.getOrderCount() > 0 && isTieSplit() ? splitTieSeed : seedSource.nextLong();
   }
 
   long getBaseTimeNs() {
@@ -172,36 +176,26 @@ public final class PendingTimes {
     return horizonNs;
   }
 
-  /** Returns how far the last selection may have raised a key of {@code gatewayId}. */
+  /** Returns the key minus the time of the orders of {@code gatewayId}. */
+  int getShiftNs(int gatewayId) {
+    return shiftsNs[gatewayId];
+  }
+
+  /** Returns how far the base time raises a key of {@code gatewayId}, before the removal. */
   long getClampNs(int gatewayId) {
-    return clampsNs[gatewayId];
+    return Math.max(0, baseTimeNs - headTimesNs[gatewayId] - shiftsNs[gatewayId]);
   }
 
-  /** Returns a time below which {@code gatewayId} has nothing pending. */
-  long getMinPendingTimeNs(int gatewayId) {
-    if (getCount() == 0) {
-      return Long.MAX_VALUE;
-    }
-    return horizonNs > baseTimeNs ? horizonNs - shiftsNs[gatewayId] : Long.MIN_VALUE;
-  }
-
-  private void sortTimes() {
-    for (int i = 0; i < count; i++) {
-      sorted.addTime(gatewayIds[i], timesNs[i]);
-    }
-    count = 0;
-  }
-
-  /** Moves the sorted times with keys below {@code limitNs}, at most one batch, to the unsorted. */
-  private void takeSortedTimes(long limitNs) {
-    ensureCapacity(Math.min(sorted.getCount(), MAX_SELECTED_COUNT));
-    count = sorted.moveTimes(limitNs, timesNs, gatewayIds, count);
+  private void setHeadRun(int gatewayId, @Nullable Run run) {
+    headRuns[gatewayId] = run;
+    headTimesNs[gatewayId] =
+        run == null ? NO_TIME_NS : OrderIndex.getTimeNs(runs.getBytes(), runs.getOffset(run));
   }
 
   private long findMinKeyNs() {
-    long minKeyNs = sorted.findMinKeyNs();
-    for (int i = 0; i < count; i++) {
-      minKeyNs = Math.min(minKeyNs, timesNs[i] + shiftsNs[gatewayIds[i]]);
+    long minKeyNs = NO_TIME_NS;
+    for (int gatewayId = 0; gatewayId < gatewayIdLimit; gatewayId++) {
+      minKeyNs = Math.min(minKeyNs, headTimesNs[gatewayId] + shiftsNs[gatewayId]);
     }
     return minKeyNs;
   }
@@ -211,91 +205,65 @@ public final class PendingTimes {
   }
 
   /**
-   * Returns {@code maxSpanNs} if its keys certainly fit a batch, else a shorter span whose keys
-   * certainly fit and are not too few, else 0.
+   * Selects {@code maxSpanNs} or a shorter span that fills a batch, or else the longest that fits.
+   * Returns false, with the base time at the lowest key, if that key's orders exceed a batch.
    */
-  private long estimateSpanNs(long maxSpanNs, int maxPayloadLength) {
-    if (getCount() <= MAX_SELECTED_COUNT
-        && (long) getCount() * maxPayloadLength <= MAX_SELECTED_BYTES) {
-      return maxSpanNs;
-    }
-    long spanNs = maxSpanNs;
-    for (int attempt = 0; attempt < MAX_SPAN_ESTIMATE_COUNT && spanNs > 0; attempt++) {
-      long keyCount = sorted.sumKeyWeights(baseTimeNs + spanNs, _ -> 1);
-      for (int i = 0; i < count; i++) {
-        keyCount += (getKeyOffsetNs(i) - spanNs) >>> 63;
-      }
-      double load = measureLoad(spanNs, keyCount, maxPayloadLength);
-      if (load <= 1) {
-        return attempt == 0 || keyCount >= MIN_ESTIMATED_KEY_COUNT ? spanNs : 0;
-      }
-      spanNs = (long) (0.9 * spanNs / load);
-    }
-    return 0;
-  }
-
-  /** Returns the share of a batch's capacity that the keys within {@code spanNs} may need. */
-  private double measureLoad(long spanNs, long keyCount, int maxPayloadLength) {
-    long byteCount = keyCount * maxPayloadLength;
-    if (maxPayloadLength > MAX_SELECTED_BYTES / MAX_SELECTED_COUNT) {
-      byteCount = sorted.sumKeyWeights(baseTimeNs + spanNs, maxPayloadLengths);
-      for (int i = 0; i < count; i++) {
-        byteCount += getKeyOffsetNs(i) < spanNs ? payloadLengths.getMaxLength(gatewayIds[i]) : 0;
-      }
-    }
-    return Math.max(
-        (double) keyCount / MAX_SELECTED_COUNT, (double) byteCount / MAX_SELECTED_BYTES);
-  }
-
-  private void selectSpan(long spanNs) {
-    int keptCount = 0;
-    int selected = 0;
-    for (int i = 0; i < count; i++) {
-      long timeNs = timesNs[i];
-      short gatewayId = gatewayIds[i];
-      long offsetNs = getKeyOffsetNs(i);
-      if (offsetNs < 0) {
-        recordClamp(gatewayId, -offsetNs);
-        offsetNs = 0;
-      }
-      // Writing to both outputs and advancing one avoids an unpredictable branch.
-      int selectedIncrement = (int) ((offsetNs - spanNs) >>> 63);
-      selectedKeys[selected] = BatchOrderer.packEntry(offsetNs, gatewayId);
-      timesNs[keptCount] = timeNs;
-      gatewayIds[keptCount] = gatewayId;
-      selected += selectedIncrement;
-      keptCount += 1 - selectedIncrement;
-    }
-    count = keptCount;
-    selectedCount = selected;
-  }
-
-  /**
-   * Selects the lowest keys within {@code spanNs} that fit, without splitting a tie. Returns false,
-   * with the base time at the lowest key, if the orders with that key alone exceed a batch.
-   */
-  private boolean trySelectSortedSpan(long spanNs) {
-    sorted.startMerge(baseTimeNs, spanNs);
-    selectMergedKeys();
-    if (!sorted.hasNextKey()) {
-      horizonNs = baseTimeNs + spanNs;
-      return true;
-    }
-    long endOffsetNs = BatchOrderer.getKeyOffsetNs(sorted.getNextKey());
-    horizonNs = baseTimeNs + endOffsetNs;
-    for (; selectedCount > 0; selectedCount--) {
-      long key = selectedKeys[selectedCount - 1];
-      if (BatchOrderer.getKeyOffsetNs(key) < endOffsetNs) {
+  private boolean trySelectSpan(long maxSpanNs) {
+    long fittingSpanNs = 0;
+    long excessiveSpanNs = maxSpanNs + 1;
+    long estimateNs = estimateFullSpanNs();
+    // The remainder of a slightly longer span would make a tiny batch.
+    long spanNs =
+        count <= MAX_SELECTED_COUNT || TARGET_LOAD * maxSpanNs <= estimateNs
+            ? maxSpanNs
+            : estimateNs;
+    for (int passCount = 1; excessiveSpanNs - fittingSpanNs > 1; passCount++) {
+      spanNs = Math.clamp(spanNs, fittingSpanNs + 1, excessiveSpanNs - 1);
+      double load = selectSpan(spanNs);
+      if (load > 1) {
+        excessiveSpanNs = spanNs;
+      } else if (load < MIN_FULL_LOAD && spanNs < maxSpanNs) {
+        fittingSpanNs = spanNs;
+      } else {
         return true;
       }
-      sorted.addTime(BatchOrderer.getGatewayId(key), selectedTimesNs[selectedCount - 1]);
+      spanNs =
+          passCount <= MAX_INTERPOLATION_COUNT
+              ? (long) (TARGET_LOAD * spanNs / load)
+              : (fittingSpanNs + excessiveSpanNs) / 2;
     }
-    baseTimeNs = horizonNs;
+    if (fittingSpanNs > 0 && selectSpan(fittingSpanNs) > 0) {
+      return true;
+    }
+    baseTimeNs += fittingSpanNs;
     return false;
   }
 
+  /** Selects the keys within {@code spanNs} of the base time, and returns their load. */
+  private double selectSpan(long spanNs) {
+    horizonNs = baseTimeNs + spanNs;
+    int dueCount = findDueGateways(horizonNs);
+    selection.clear();
+    for (int i = 0; i < dueCount; i++) {
+      selection.addRun(requireNonNull(headRuns[dueGatewayIds[i]]));
+    }
+    selection.selectKeysBelow(horizonNs);
+    return selection.getLoad();
+  }
+
+  /** Lists the gateways with a key below {@code limitNs}, and returns their count. */
+  private int findDueGateways(long limitNs) {
+    int dueCount = 0;
+    for (int gatewayId = 0; gatewayId < gatewayIdLimit; gatewayId++) {
+      // Writing always and advancing by 0 or 1 avoids an unpredictable branch.
+      dueGatewayIds[dueCount] = gatewayId;
+      dueCount += (int) ((headTimesNs[gatewayId] + shiftsNs[gatewayId] - limitNs) >>> 63);
+    }
+    return dueCount;
+  }
+
   /**
-   * Selects the keys at the horizon that fit, in the order in which one large batch would have
+   * Selects the keys at the base time that fit, in the order in which one large batch would have
    * them. The horizon passes them with the last.
    */
   private void selectEqualKeys() {
@@ -303,37 +271,20 @@ public final class PendingTimes {
       splitKeyNs = baseTimeNs;
       splitTieSeed = seedSource.nextLong();
     }
-    sorted.startTieMerge(splitKeyNs, splitTieSeed);
-    selectMergedKeys();
-    horizonNs = sorted.hasNextKey() ? splitKeyNs : splitKeyNs + 1;
-  }
-
-  /** Selects keys from the started merge until it ends or the batch is full. */
-  private void selectMergedKeys() {
-    payloadLengths.startPass();
-    for (int byteCount = 0; selectedCount < MAX_SELECTED_COUNT && sorted.hasNextKey(); ) {
-      long key = sorted.getNextKey();
-      int gatewayId = BatchOrderer.getGatewayId(key);
-      byteCount += payloadLengths.readLength(gatewayId);
-      if (byteCount > MAX_SELECTED_BYTES) {
+    long[] ranks = new long[findDueGateways(splitKeyNs + 1)];
+    for (int i = 0; i < ranks.length; i++) {
+      long hash = BatchOrderer.computeTieHash(splitTieSeed, splitKeyNs, dueGatewayIds[i]);
+      ranks[i] = BatchOrderer.packEntry(hash, dueGatewayIds[i]);
+    }
+    Arrays.sort(ranks);
+    selection.clear();
+    horizonNs = splitKeyNs;
+    for (long rank : ranks) {
+      Run run = requireNonNull(headRuns[BatchOrderer.getGatewayId(rank)]);
+      if (!selection.tryAddGateway(run, splitKeyNs + 1)) {
         return;
       }
-      long timeNs = sorted.removeNextTime();
-      long clampNs = baseTimeNs - timeNs - shiftsNs[gatewayId];
-      if (clampNs > 0) {
-        recordClamp(gatewayId, clampNs);
-      }
-      selectedTimesNs[selectedCount] = timeNs;
-      selectedKeys[selectedCount++] = key;
     }
-  }
-
-  private long getKeyOffsetNs(int index) {
-    return timesNs[index] + shiftsNs[gatewayIds[index]] - baseTimeNs;
-  }
-
-  private void recordClamp(int gatewayId, long distanceNs) {
-    clampsNs[gatewayId] = Math.max(clampsNs[gatewayId], distanceNs);
-    hasClamps = true;
+    horizonNs = splitKeyNs + 1;
   }
 }

@@ -1,5 +1,7 @@
 package org.bilbrook.server.replica.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
@@ -14,26 +16,32 @@ final class Run {
   long maxOrdersPerSecond;
   int firmGatewayCount;
 
-  /** The number of orders that have no outcome block yet. */
+  /** The number of orders that have no outcome block yet. The run is finished when it is 0. */
   int undecidedCount;
 
   /** The number of accepted orders that are in no batch yet. */
   int queuedCount;
 
-  /** The position in the buffer of the first of those orders' records. */
-  long recordPosition;
+  /**
+   * The position in the buffer of the first of those orders' {@link OrderIndex} entries, or of the
+   * first such result's record.
+   */
+  long position;
+
+  /** The distance from {@link #position} to the first record of a run of orders. */
+  int recordsDistance;
 
   long baseStampNs;
-  long maxTimeNs;
   int boundNs;
-  int maxPayloadLength;
-  int meanRecordLength;
-  long fragmentNumber;
-  @Nullable FragmentProgress progress;
+  FragmentProgress.@Nullable Fragment fragment;
 
   /** The gateway's next run. */
   @Nullable Run next;
 
-  /** Whether the run has all of its outcomes and none of its times is pending. */
-  boolean isFinished;
+  /** Ends the run, so that its fragment need not be retained for it. */
+  void finishRun() {
+    undecidedCount = 0;
+    queuedCount = 0;
+    requireNonNull(fragment).removeRun();
+  }
 }

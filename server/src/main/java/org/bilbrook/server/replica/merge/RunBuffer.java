@@ -22,7 +22,7 @@ final class RunBuffer {
     return count;
   }
 
-  /** Returns the length of all records from the oldest unfinished run on. */
+  /** Returns the length of all records and index entries from the oldest unfinished run on. */
   int getRecordBytes() {
     return records.getLength();
   }
@@ -36,11 +36,17 @@ final class RunBuffer {
     return records.getBuffer();
   }
 
-  int getRecordOffset(Run run) {
-    return records.getOffset(run.recordPosition);
+  /** Returns the array behind {@link #getRecords}, until the next change. */
+  byte[] getBytes() {
+    return records.getBuffer().byteArray();
   }
 
-  /** Appends a run without records, times or a bound. */
+  /** Returns the offset in {@link #getBytes} of the run's position. */
+  int getOffset(Run run) {
+    return records.getOffset(run.position);
+  }
+
+  /** Appends a run without records. */
   Run addRun(int gatewayId, @Nullable RefusalReason reason, int orderCount) {
     if (count == runs.length) {
       growArrays();
@@ -50,27 +56,25 @@ final class RunBuffer {
     run.refusalReason = reason;
     run.undecidedCount = orderCount;
     run.queuedCount = reason == null ? orderCount : 0;
-    run.recordPosition = records.getTailPosition();
-    run.maxTimeNs = Long.MIN_VALUE;
-    run.boundNs = 0;
-    run.maxPayloadLength = 0;
+    run.position = records.getTailPosition();
     run.next = null;
-    run.isFinished = false;
     return run;
   }
 
-  /** Appends the records of the last run. */
-  void addRecords(DirectBuffer buffer, int offset, int length) {
-    records.appendBytes(buffer, offset, length);
+  /** Appends the records of {@code run}, the last, after {@code indexLength} undefined bytes. */
+  void addRecords(Run run, int indexLength, DirectBuffer buffer, int offset, int length) {
+    int recordsOffset = records.claimBytes(indexLength + length) + indexLength;
+    buffer.getBytes(offset, getBytes(), recordsOffset, length);
+    run.recordsDistance = indexLength;
   }
 
   /** Frees the finished runs that no unfinished run precedes. */
   void removeFinishedRuns() {
-    while (count > 0 && getRun(0).isFinished) {
+    while (count > 0 && getRun(0).undecidedCount == 0) {
       headIndex = (headIndex + 1) & (runs.length - 1);
       count--;
     }
-    records.removeBefore(count == 0 ? records.getTailPosition() : getRun(0).recordPosition);
+    records.removeBefore(count == 0 ? records.getTailPosition() : getRun(0).position);
   }
 
   private void growArrays() {

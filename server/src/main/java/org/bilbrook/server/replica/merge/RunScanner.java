@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Validates the records of a run before the leader queues them. Mutable and reused. */
 final class RunScanner {
   private final ResultBody resultBody = new ResultBody();
-  private int maxPayloadLength;
+  private long[] descriptors = new long[0];
   private int firstNewOffset;
   private int minNewTimeOffsetNs;
 
@@ -26,20 +26,33 @@ final class RunScanner {
   void scanRecords(RunHeaderDecoder header, int recordsOffset, int knownCount) {
     DirectBuffer buffer = header.buffer();
     int limit = recordsOffset + header.recordsLength();
+    if (header.recordsLength() > OrderIndex.MAX_RECORDS_LENGTH) {
+      throw new FormatException(
+          "run of gateway %d has recordsLength %d, above the limit of %d"
+              .formatted(
+                  header.gatewayId(), header.recordsLength(), OrderIndex.MAX_RECORDS_LENGTH));
+    }
+    if (descriptors.length * OrderRecord.HEADER_LENGTH < limit - recordsOffset) {
+      descriptors = new long[2 * (limit - recordsOffset) / OrderRecord.HEADER_LENGTH + 1];
+    }
     int offset = recordsOffset;
+    int count = 0;
+    for (; count < knownCount && offset <= limit - OrderRecord.HEADER_LENGTH; count++) {
+      offset += OrderRecord.getRecordLength(buffer, offset);
+    }
+    int newOffset = offset;
+    long[] newDescriptors = descriptors;
     int maxLength = 0;
     int minTimeOffsetNs = Integer.MAX_VALUE;
-    int count = 0;
-    for (; offset <= limit - OrderRecord.HEADER_LENGTH; count++) {
-      if (count == knownCount) {
-        firstNewOffset = offset;
-        minTimeOffsetNs = Integer.MAX_VALUE;
-      }
-      int payloadLength = OrderRecord.getPayloadLength(buffer, offset);
+    for (int index = 0; offset <= limit - OrderRecord.HEADER_LENGTH; index++, count++) {
+      long recordHeader = OrderRecord.getHeader(buffer, offset);
+      int payloadLength = OrderRecord.getPayloadLength(recordHeader);
+      newDescriptors[index] = OrderIndex.createDescriptor(recordHeader, offset - newOffset);
       maxLength = Math.max(maxLength, payloadLength);
-      minTimeOffsetNs = Math.min(minTimeOffsetNs, OrderRecord.getTimeOffsetNs(buffer, offset));
+      minTimeOffsetNs = Math.min(minTimeOffsetNs, OrderRecord.getTimeOffsetNs(recordHeader));
       offset += OrderRecord.HEADER_LENGTH + payloadLength;
     }
+    firstNewOffset = newOffset;
     boolean hasResults = header.kind() == RunKind.RESULTS;
     if (offset != limit
         || count != header.count()
@@ -53,7 +66,6 @@ final class RunScanner {
         offset += OrderRecord.getRecordLength(buffer, offset)) {
       resultBody.wrapRecord(buffer, offset);
     }
-    maxPayloadLength = maxLength;
     minNewTimeOffsetNs = minTimeOffsetNs;
   }
 
@@ -83,8 +95,9 @@ final class RunScanner {
     return minNewTimeOffsetNs;
   }
 
-  int getMaxPayloadLength() {
-    return maxPayloadLength;
+  /** Returns the {@link OrderIndex} descriptors of the new records, until the next scan. */
+  long[] getDescriptors() {
+    return descriptors;
   }
 
   /** Returns the offset of the first record that the leader does not have yet. */

@@ -65,6 +65,13 @@ public final class PositionedByteQueue {
     tailPosition += length;
   }
 
+  /** Appends {@code length} undefined bytes, and returns their offset in {@link #getBuffer}. */
+  public int claimBytes(int length) {
+    ensureSpace(length);
+    tailPosition += length;
+    return getOffset(tailPosition) - length;
+  }
+
   /** Removes the bytes before {@code position}. */
   public void removeBefore(long position) {
     headPosition = position;
