@@ -11,8 +11,8 @@ import org.bilbrook.server.node.config.HostSize;
  *     so that the market continues without it
  * @param modelIntervalNs the shortest interval between two fits of the clock models
  * @param maxEntriesInFlight how many log entries may be uncommitted; beyond it, slots accumulate
- *     into a larger batch. In a backlog an entry covers about 3 ms of orders, so 3 ms times this
- *     count must exceed the commit latency, or the backlog grows; see journal/many-machines.md
+ *     into a larger batch. In a backlog an entry holds about 15,000 orders, so this many entries
+ *     must cover the commit latency, or the backlog grows; see journal/many-machines.md
  * @param publisherTimeoutNs trading halts after this long without a publisher. It is 0, for never,
  *     by default, because a market can run without an engine; set it if orders must not pile up
  *     unmatched. See journal/engine-supervision.md

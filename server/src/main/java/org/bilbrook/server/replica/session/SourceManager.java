@@ -27,10 +27,7 @@ import org.bilbrook.server.replica.state.Session;
  */
 public final class SourceManager {
 
-  /**
-   * A source is read this far beyond the horizon whatever the backlog. Otherwise sources that are
-   * ahead would fill the backlog, and the one that is behind would add one slot to each batch.
-   */
+  /** The least lookahead; see {@link #getLookaheadNs}. */
   private static final long MIN_LOOKAHEAD_NS = 3_000_000;
 
   /** The runs that wait for predecessors count as a backlog from this length on. */
@@ -335,6 +332,15 @@ public final class SourceManager {
         source.sessionCount > 0
             && source.getOpenLink() != null
             && (isAwaitingGateways ? isFull : isBacklogged)
-            && source.closedThroughNs > merger.getMinOpenTimeNs() + MIN_LOOKAHEAD_NS);
+            && source.closedThroughNs > merger.getMinOpenTimeNs() + getLookaheadNs(isFull));
+  }
+
+  /**
+   * Returns how far beyond the horizon a source is read whatever the backlog: far enough to fill a
+   * batch. Otherwise sources that are ahead would fill the backlog, and the one that is behind
+   * would add one slot to each batch.
+   */
+  private long getLookaheadNs(boolean isFull) {
+    return isFull ? MIN_LOOKAHEAD_NS : Math.max(MIN_LOOKAHEAD_NS, merger.estimateFullSpanNs());
   }
 }
