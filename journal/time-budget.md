@@ -86,6 +86,40 @@ Commit 2092dd53, with those changes and aligned frames; again 20 s under the pro
 | The fastest 90% of the edges, 77 | 22 | 11 | 0 | 35 | 10 | 5 | 18 |
 | The other edges, 9 | 18 | 12 | 0 | 10 | 5 | 37 | 17 |
 
+## Third table
+
+Commit 51054126, after the bug fixes of 0.5.0 and before its work on speed; 20 s under the profiler. The 100 hosts were not screened, and the 13 fastest in a CPU test carried the order path. None had AVX-512, so participants
+computed SHA-256. **16% of the orders were refused as `OVERLOADED`.**
+
+| An order's true time until | p50 / p99 | Times the limit, p50 |
+|---|---|---|
+| Its acknowledgement | 783 / 1,790 | 52 |
+| 90% of the participants have it | 887 / refused | 59 |
+| The last has it | 15,600 / refused | 1,000 |
+
+| Phase | Half of the hosts | 90% | The last |
+|---|---|---|---|
+| Window, with the leader's backlog | Not measured | Not measured | 621 / 1,610 |
+| Merge | | | 1.1 / 3.4 |
+| Commit | | | 137 / 541 |
+| Release time, which is at most 30 ms after the proposal, until the delivery | 105 / 257 | 132 / 274 | 14,300 / 16,000 |
+
+| Hosts | Computing | Network | Disk | Polling | Other kernel time | Steal | Idle |
+|---|---|---|---|---|---|---|---|
+| Gateways, 5 | 12 | 17 | 0 | 20 | 0 | 6 | 45 |
+| Ingresses, 5 | 11 | 21 | 0 | 14 | 0 | 3 | 50 |
+| Leader | 29 | 21 | 1 | 8 | 3 | 0 | 36 |
+| Followers, 2 | 11 | 14 | 2 | 5 | 3 | 26 | 40 |
+| The fastest 90% of the edges, 77 | 21 | 22 | 0 | 19 | 7 | 5 | 25 |
+| The other edges, 9 | 17 | 19 | 0 | 4 | 9 | 33 | 16 |
+
+**Why the last were last.**
+
+- **Edges: slower hosts, and three threads.** The participants' threads were 75% busy even on good hosts, a third of it in SHA-256. On the slow hosts they waited 23% of the time for a CPU, while the host was 16% idle.
+  The spool's first touch of its memory took another third of a core.
+- **The order path: waiting for others.** Both followers lost over a quarter of their CPU time, and received only 53 and 68 of the 78 MB/s. The CPU test had not predicted that, since steal time comes with traffic.
+  At that commit delay, 64 entries of 3.6 ms also cap the rate. The sequencer thread computed for two thirds of a core.
+
 ## What stands in the way
 
 - **The tail is slow hosts.** The last edges lose 37% of their CPU time, against 5% for the rest, and the bare prototype's last edge is as late. Their participants share the host, so that work cannot move. Only fewer participants on an edge, or dedicated hosts, help.

@@ -18,6 +18,7 @@ final class ClockErrorBound {
   private final List<Sample> samples = new ArrayList<>();
   private final double maxRateError;
   private double rate;
+  private int firstMeasuredIndex;
 
   /**
    * @param maxRateError how far the offset's rate of change may be from the fitted one. It is
@@ -33,6 +34,11 @@ final class ClockErrorBound {
     rate = fittedRate;
   }
 
+  /** Disregards the errors before the latest window. Earlier exchanges still count as evidence. */
+  synchronized void startMeasurement() {
+    firstMeasuredIndex = Math.max(0, samples.size() - 1);
+  }
+
   synchronized long computeMaxErrorNs() {
     for (double rateError = maxRateError; ; rateError *= 2) {
       long errorNs = computeMaxErrorNs(rateError);
@@ -46,7 +52,7 @@ final class ClockErrorBound {
   private long computeMaxErrorNs(double rateError) {
     double maxErrorNs = 0;
     Sample previous = null;
-    for (Sample sample : samples) {
+    for (Sample sample : samples.subList(firstMeasuredIndex, samples.size())) {
       Bound applied = sample.applied();
       double lowerNs = Double.NEGATIVE_INFINITY;
       double upperNs = Double.POSITIVE_INFINITY;

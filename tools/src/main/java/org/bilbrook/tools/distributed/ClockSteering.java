@@ -23,7 +23,7 @@ final class ClockSteering {
   /** The assumed change of the relative rate of two hosts' oscillators within a run. */
   static final double OSCILLATOR_RATE_ERROR = 10e-6;
 
-  private static final long WINDOW_NS = 500_000_000;
+  static final long WINDOW_NS = 500_000_000;
   private static final int LOCK_WINDOW_COUNT = 20;
   private static final int FITTED_WINDOW_COUNT = 240;
   private static final double CONVERGENCE_TIME_NS = 5e9;
@@ -83,7 +83,12 @@ final class ClockSteering {
     return isLocked;
   }
 
-  /** Returns a bound on the clock's largest error since it was locked. */
+  /** Excludes the errors so far from the uncertainty, because no time has been recorded yet. */
+  void startMeasurement() {
+    errorBound.startMeasurement();
+  }
+
+  /** Returns a bound on the clock's largest error since it was locked, or the measurement began. */
   long getUncertaintyNs() {
     return errorBound.computeMaxErrorNs();
   }

@@ -98,6 +98,7 @@ public final class Coordinator {
         RunPlan plan = createPlan(logons, clock);
         // The uploads congest this host's link, but no recorded time is that late.
         var _ = server.getFirstUpload().thenRun(marketTime::close);
+        marketTime.startMeasurement();
         server.publishPlan(plan);
         output.println("Running " + scenario.name() + "; the load processes print the progress");
         Duration runDuration = Duration.ofNanos(scenario.warmupNs() + scenario.durationNs());
@@ -182,11 +183,12 @@ public final class Coordinator {
       long marketUncertaintyNs,
       @Nullable Path sampleFile)
       throws IOException, InterruptedException {
-    if (uploads.isEmpty()) {
+    if (uploads.stream().allMatch(upload -> upload.files().isEmpty())) {
       throw new IOException("no recording has arrived: " + failures);
     }
     List<Long> uncertaintiesNs =
         uploads.stream()
+            .filter(upload -> !upload.files().isEmpty())
             .map(upload -> upload.summary().timeUncertaintyNs())
             .sorted(Comparator.reverseOrder())
             .toList();

@@ -123,6 +123,8 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   void uploadRecordings(
       List<Path> files, List<String> failures, HostReport host, List<HostDelay> hostDelays)
       throws IOException, InterruptedException {
+    // The load has ended, so these exchanges are fast, and bound the error that it has caused.
+    TimeUnit.NANOSECONDS.sleep(2 * ClockSteering.WINDOW_NS);
     var summary = new Summary(steering.getUncertaintyNs(), failures, host, hostDelays);
     withConnection(
         _ -> {
@@ -224,8 +226,10 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
         }
         case CoordinationCodec.FIRMS ->
             firms.complete(CoordinationCodec.readJson(buffer, offset, length, Firms.class));
-        case CoordinationCodec.PLAN ->
-            plan.complete(CoordinationCodec.readJson(buffer, offset, length, RunPlan.class));
+        case CoordinationCodec.PLAN -> {
+          steering.startMeasurement();
+          plan.complete(CoordinationCodec.readJson(buffer, offset, length, RunPlan.class));
+        }
         case CoordinationCodec.SUMMARY -> completed.complete(null);
         default -> connection.close("unknown message type " + type);
       }

@@ -42,6 +42,10 @@ final class MarketTimeFollower implements AutoCloseable {
     Futures.awaitResult(locked, Futures.START_TIMEOUT, "market time");
   }
 
+  void startMeasurement() {
+    steering.startMeasurement();
+  }
+
   long getUncertaintyNs() {
     return steering.getUncertaintyNs();
   }
@@ -54,11 +58,9 @@ final class MarketTimeFollower implements AutoCloseable {
 
   private void probeReplicas() {
     try (adminClient) {
-      int replicaIndex = 0;
-      while (isRunning) {
-        if (!probeReplica(replicas.get(replicaIndex))) {
-          replicaIndex = (replicaIndex + 1) % replicas.size();
-        }
+      // Any one replica's path can be congested for the whole run.
+      for (int index = 0; isRunning; index = (index + 1) % replicas.size()) {
+        probeReplica(replicas.get(index));
         Thread.sleep(PROBE_INTERVAL);
       }
     } catch (InterruptedException e) {
@@ -66,19 +68,17 @@ final class MarketTimeFollower implements AutoCloseable {
     }
   }
 
-  /** Returns false if the replica does not answer, which a fault explains. */
-  private boolean probeReplica(NodeConfig replica) {
+  private void probeReplica(NodeConfig replica) {
     try {
       long sendNs = System.nanoTime();
       long marketTimeNs =
           adminClient.callNode(replica, TimeService.READ_COMMAND, Map.of(), PROBE_TIMEOUT).asLong();
       steering.addExchange(sendNs, marketTimeNs, 0, System.nanoTime());
-    } catch (IOException e) {
-      return false;
+    } catch (IOException replicaFault) {
+      return;
     }
     if (steering.isLocked()) {
       locked.complete(null);
     }
-    return true;
   }
 }
