@@ -22,7 +22,7 @@ _IMPAIRED_PERIOD_NS = 30_000_000_000
 # Longer than an election, during which no server advances.
 _STALL_TIMEOUT_NS = 1_000_000_000
 _LOCAL_STALL_TIMEOUT_NS = 3_000_000_000
-# A leader that is silent for this long is replaced, so within one term the server is at fault.
+# A server that does not advance for this long, while another of its term does, is cut off.
 _CUT_OFF_TIMEOUT_NS = 3_000_000_000
 _TRANSIT_SAMPLE_COUNT = 6
 
@@ -139,6 +139,8 @@ class _Link:
         self._target: ServerProgress | None = None
         self._previous_best: ServerProgress | None = None
         self._target_time_ns = self._advance_time_ns = now_ns
+        # The time for which the server had been advancing without a stall, or -1 until it advances.
+        self._advance_duration_ns = -1
         self._is_target_overdue = self._is_behind = False
 
     def get_health(self, now_ns: int) -> _Health:
@@ -201,12 +203,23 @@ class _Link:
         return self.is_farther_than(other) and self.has_slower_path_than(other, tolerance_ns)
 
     def record_progress(
-        self, reported: ServerProgress, best: ServerProgress, max_lag_ns: int, now_ns: int
+        self,
+        reported: ServerProgress,
+        best: ServerProgress,
+        best_link: "_Link",
+        max_lag_ns: int,
+        now_ns: int,
     ) -> None:
         """Only a report that misses an earlier target by `max_lag_ns` counts against the server."""
         if self.progress is None:
             self._is_target_overdue = best.position_ns - reported.position_ns > max_lag_ns
         if reported != self.progress:
+            if self.progress is not None:
+                interval_ns = now_ns - self._advance_time_ns
+                is_start = self._advance_duration_ns < 0 or interval_ns > _STALL_TIMEOUT_NS
+                self._advance_duration_ns = (
+                    0 if is_start else self._advance_duration_ns + interval_ns
+                )
             self._advance_time_ns = now_ns
         self.progress, self.status_time_ns, self.is_silent = reported, now_ns, False
         # In an outage all servers stop, at slightly different positions.
@@ -223,9 +236,11 @@ class _Link:
             self._target, self._target_time_ns = None if is_best else best, now_ns
         elif now_ns - self._target_time_ns > max_lag_ns:
             self.mark_behind()
-        # A server that has long been cut off gets no such delay.
+        # A server that has long been cut off gets no such delay. But after a pause of all
+        # replicas, the first server to resume is far ahead of the others.
         if (
             now_ns - self._advance_time_ns > _CUT_OFF_TIMEOUT_NS
+            and best_link._advance_duration_ns > max_lag_ns
             and (reported.epoch, reported.term) == (best.epoch, best.term)
             and best.position_ns - reported.position_ns > max_lag_ns
         ):
@@ -308,12 +323,12 @@ class EndpointSelector:
         self, endpoint: Endpoint, progress: ServerProgress, is_draining: bool, now_ns: int
     ) -> None:
         if link := self._links.get(endpoint):
-            best = progress
+            best, best_link = progress, link
             for other in self._links.values():
                 if other is not link and other.progress and best.is_before(other.progress):
-                    best = other.progress
+                    best, best_link = other.progress, other
             link.is_draining = is_draining and now_ns >= self._drain_ignore_end_ns
-            link.record_progress(progress, best, self._settings.max_lag_ns, now_ns)
+            link.record_progress(progress, best, best_link, self._settings.max_lag_ns, now_ns)
 
     def on_timestamp(self, endpoint: Endpoint, send_time_ns: int, now_ns: int) -> None:
         """A message that the server sent at the market time `send_time_ns` has arrived.

@@ -110,13 +110,15 @@ public final class EndpointSelector {
       return;
     }
     ServerProgress best = progress;
+    Link bestLink = link;
     for (Link other : links) {
       if (!other.equals(link) && other.progress != null && best.isBefore(other.progress)) {
         best = other.progress;
+        bestLink = other;
       }
     }
     link.isDraining = isDraining && nowNs - drainIgnoreEndNs >= 0;
-    link.recordProgress(progress, best, settings.maxLagNs(), nowNs);
+    link.recordProgress(progress, best, bestLink, settings.maxLagNs(), nowNs);
   }
 
   /**

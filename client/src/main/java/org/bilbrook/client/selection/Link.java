@@ -23,9 +23,7 @@ final class Link {
   /** A local server that does not advance for this long is judged like any other. */
   private static final long LOCAL_STALL_TIMEOUT_NS = SECONDS.toNanos(3);
 
-  /**
-   * A leader that is silent for this long is replaced, so within one term the server is at fault.
-   */
+  /** A server that does not advance for this long, while another of its term does, is cut off. */
   private static final long CUT_OFF_TIMEOUT_NS = SECONDS.toNanos(3);
 
   private static final int TRANSIT_SAMPLE_COUNT = 6;
@@ -53,6 +51,10 @@ final class Link {
   private @Nullable ServerProgress previousBest;
   private long targetTimeNs;
   private long advanceTimeNs;
+
+  /** The time for which the server had been advancing without a stall, or -1 until it advances. */
+  private long advanceDurationNs = -1;
+
   private boolean isTargetOverdue;
   private boolean isBehind;
 
@@ -147,12 +149,21 @@ final class Link {
    * cut off gets no such delay.
    *
    * @param best the latest position of any server, including {@code reported}
+   * @param bestLink the link of that server
    */
-  void recordProgress(ServerProgress reported, ServerProgress best, long maxLagNs, long nowNs) {
+  void recordProgress(
+      ServerProgress reported, ServerProgress best, Link bestLink, long maxLagNs, long nowNs) {
     if (progress == null) {
       isTargetOverdue = best.positionNs() - reported.positionNs() > maxLagNs;
     }
     if (!reported.equals(progress)) {
+      if (progress != null) {
+        long intervalNs = nowNs - advanceTimeNs;
+        advanceDurationNs =
+            advanceDurationNs < 0 || intervalNs > STALL_TIMEOUT_NS
+                ? 0
+                : advanceDurationNs + intervalNs;
+      }
       advanceTimeNs = nowNs;
     }
     progress = reported;
@@ -173,7 +184,9 @@ final class Link {
     } else if (nowNs - targetTimeNs > maxLagNs) {
       markBehind();
     }
+    // After a pause of all replicas, the first server to resume is far ahead of the others.
     if (nowNs - advanceTimeNs > CUT_OFF_TIMEOUT_NS
+        && bestLink.advanceDurationNs > maxLagNs
         && reported.epoch() == best.epoch()
         && reported.term() == best.term()
         && best.positionNs() - reported.positionNs() > maxLagNs) {
