@@ -69,6 +69,7 @@
     <field name="retention" id="12" type="RetentionNumbers"/>
     <field name="fenceEpochId" id="15" type="int64"/>
     <field name="fenceNumber" id="16" type="int64" description="The best log of that epoch has at least this configuration"/>
+    <field name="expiredAgeNs" id="19" type="int64" description="Absent before 0.5.0. See RetentionReport"/>
     <data name="configuration" id="17" type="bytes" description="That of the reported log, or else of the cluster file"/>
     <data name="initialVoters" id="18" type="text" description="Those of the cluster file, separated by spaces"/>
   </sbe:message>

@@ -14,7 +14,6 @@ import org.bilbrook.log.storage.LogCopier;
 import org.bilbrook.log.storage.LogFiles;
 import org.bilbrook.log.storage.SegmentReader;
 import org.bilbrook.log.storage.StoredRange;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 
@@ -91,7 +90,6 @@ class LoggedRetentionTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/full-follower-waits-for-age.md")
   void followerWithFullDiskReturnsPromptlyUnderAgeLimit() {
     assertFullFollowerReturnsWithinMs(5000);
   }

@@ -18,6 +18,7 @@ import org.bilbrook.log.MemberRequest;
 import org.bilbrook.log.RetentionState;
 import org.bilbrook.log.history.History;
 import org.bilbrook.log.history.Retention;
+import org.bilbrook.log.history.RetentionReport;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.FenceWriter;
 import org.bilbrook.log.storage.LogDelivery;
@@ -389,18 +390,20 @@ public final class Consensus implements Agent {
     RetentionState proposed = committed;
     long expiredNumber = 0;
     long loggedNumber = 0;
+    List<RetentionReport> reports = List.of();
     if (context.state().getEpoch().isCommitted() && !isOtherEpochLeading()) {
       committed = context.getConfigurationAt(tail.getCommitPosition()).retention();
       RetentionPlanner planner = createRetentionPlanner();
       proposed = planner.selectState();
       expiredNumber = planner.findMajorityExpiredNumber();
       loggedNumber = planner.findMaxLoggedNumber();
+      reports = planner.streamReports().toList();
       // A full disk cannot store the records with which the others have released more.
       if (loggedNumber != Long.MAX_VALUE && loggedNumber > proposed.firstRetainedNumber()) {
         proposed = proposed.releaseBelow(loggedNumber);
       }
     }
-    storage.retention().setDecision(committed, proposed, expiredNumber, loggedNumber);
+    storage.retention().setDecision(committed, proposed, expiredNumber, loggedNumber, reports);
   }
 
   private RetentionPlanner createRetentionPlanner() {

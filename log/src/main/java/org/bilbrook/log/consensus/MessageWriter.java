@@ -96,6 +96,7 @@ final class MessageWriter {
         .firstIntactNumber(retention.firstIntactNumber())
         .firstDamagedNumber(retention.firstDamagedNumber())
         .unavailableNumber(retention.unavailableNumber());
+    statusReport.expiredAgeNs(retention.expiredAgeNs());
     byte[] configuration = ConfigurationCodec.encodeConfiguration(report.configuration());
     statusReport
         .putConfiguration(configuration, 0, configuration.length)

@@ -252,7 +252,7 @@ final class PeerNetwork {
             decodeRetention(statusReport.retention())));
   }
 
-  private static RetentionReport decodeRetention(RetentionNumbersDecoder numbers) {
+  private RetentionReport decodeRetention(RetentionNumbersDecoder numbers) {
     return new RetentionReport(
         numbers.expiredNumber(),
         numbers.exportedNumber(),
@@ -261,7 +261,10 @@ final class PeerNetwork {
         numbers.firstCompleteNumber(),
         numbers.firstIntactNumber(),
         numbers.firstDamagedNumber(),
-        numbers.unavailableNumber());
+        numbers.unavailableNumber(),
+        header.blockLength() > StatusReportDecoder.expiredAgeNsEncodingOffset()
+            ? statusReport.expiredAgeNs()
+            : 0);
   }
 
   private static Snapshot decodeSnapshot(byte[] content) {

@@ -121,7 +121,7 @@ record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
         .toList();
   }
 
-  private Stream<RetentionReport> streamReports() {
+  Stream<RetentionReport> streamReports() {
     return reports.stream().map(report -> report.storage().retention());
   }
 

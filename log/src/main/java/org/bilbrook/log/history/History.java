@@ -228,7 +228,7 @@ public final class History implements SegmentReader.Range {
         && (segmentNumber >= firstCompleteNumber || olderNumbers.contains(segmentNumber));
   }
 
-  RetentionReport createReport(long expiredNumber, long exportedNumber) {
+  RetentionReport createReport(long expiredNumber, long expiredAgeNs, long exportedNumber) {
     long firstNumber = retention.firstRetainedNumber();
     long intactNumber =
         Objects.requireNonNullElse(
@@ -250,7 +250,8 @@ public final class History implements SegmentReader.Range {
         firstCompleteNumber,
         intactNumber,
         Objects.requireNonNullElse(damagedNumbers.ceiling(firstNumber), -1L),
-        blockingNumber);
+        blockingNumber,
+        expiredAgeNs);
   }
 
   /** Returns the checksum that ends a segment; empty, with the damage reported, if unknown. */

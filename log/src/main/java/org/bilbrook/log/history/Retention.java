@@ -1,5 +1,6 @@
 package org.bilbrook.log.history;
 
+import java.util.List;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.RetentionState;
 import org.bilbrook.log.history.HistoryTask.Progress;
@@ -19,14 +20,19 @@ public final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
 
   private record Decision(
-      RetentionState committed, RetentionState proposed, long expiredNumber, long loggedNumber) {}
+      RetentionState committed,
+      RetentionState proposed,
+      long expiredNumber,
+      long loggedNumber,
+      long agedNumber) {}
 
   private final LogSettings settings;
   private final @Nullable SegmentExporter exporter;
   private volatile Decision decision =
-      new Decision(RetentionState.INITIAL, RetentionState.INITIAL, 0, Long.MAX_VALUE);
+      new Decision(RetentionState.INITIAL, RetentionState.INITIAL, 0, Long.MAX_VALUE, 0);
   private volatile RetentionReport report;
   private volatile boolean isFreeingSpace;
+  private boolean hasStartedFull;
   private @Nullable SegmentAges ages;
   private @Nullable Export export;
 
@@ -54,10 +60,23 @@ public final class Retention {
    * @param expiredNumber a majority finds the lower segments expired
    * @param loggedNumber a replica has logged the release of the lower segments; {@link
    *     Long#MAX_VALUE} until a majority has reported
+   * @param reports of the replicas of this epoch. Their ages also apply if the disk was full at the
+   *     start
    */
   public void setDecision(
-      RetentionState committed, RetentionState proposed, long expiredNumber, long loggedNumber) {
-    decision = new Decision(committed, proposed, expiredNumber, loggedNumber);
+      RetentionState committed,
+      RetentionState proposed,
+      long expiredNumber,
+      long loggedNumber,
+      List<RetentionReport> reports) {
+    long maxAgeNs = settings.retentionAgeNs();
+    long agedNumber =
+        reports.stream()
+            .filter(it -> maxAgeNs > 0 && it.expiredAgeNs() >= maxAgeNs)
+            .mapToLong(RetentionReport::expiredNumber)
+            .max()
+            .orElse(0);
+    decision = new Decision(committed, proposed, expiredNumber, loggedNumber, agedNumber);
   }
 
   /**
@@ -70,7 +89,8 @@ public final class Retention {
   }
 
   void startAging(HistoryContext context) {
-    isFreeingSpace = isDiskFull(context);
+    hasStartedFull = isDiskFull(context);
+    isFreeingSpace = hasStartedFull;
     ages = new SegmentAges(context, settings.retentionAgeNs());
   }
 
@@ -79,7 +99,9 @@ public final class Retention {
     History history = context.history();
     history.applyRetention(selectState(context));
     long expiredNumber = findExpiredNumber(context);
-    report = history.createReport(expiredNumber, getExportedNumber(history));
+    boolean isExpiredByAge = ages != null && ages.findFirstNumberWithinAge() >= expiredNumber;
+    long expiredAgeNs = isExpiredByAge ? settings.retentionAgeNs() : 0;
+    report = history.createReport(expiredNumber, expiredAgeNs, getExportedNumber(history));
     if (export != null && export.result().isDone()) {
       return finishExport(history, export);
     }
@@ -88,6 +110,9 @@ public final class Retention {
     // A segment below a gap cannot be replayed, so the export is a better location for it.
     boolean isExpired =
         oldestNumber < expiredNumber
+            || (hasStartedFull
+                && isReleased
+                && oldestNumber < Math.min(decision.agedNumber, getMaxExpiredNumber(history)))
             || (exporter != null
                 && isReleased
                 && oldestNumber < history.getFirstRetainedNumber()
@@ -138,8 +163,12 @@ public final class Retention {
       number =
           Math.max(number, endNumber + 1 - settings.retentionBytes() / context.segmentLength());
     }
-    // The last complete segment stays, because the previous snapshot needs it.
-    return Math.min(number, Math.max(0, endNumber - 1));
+    return Math.min(number, getMaxExpiredNumber(context.history()));
+  }
+
+  /** The last complete segment stays, because the previous snapshot needs it. */
+  private static long getMaxExpiredNumber(History history) {
+    return Math.max(0, history.getEndNumber() - 1);
   }
 
   private long getExportedNumber(History history) {

@@ -1,8 +1,8 @@
 package org.bilbrook.log.history;
 
 /**
- * One replica's input to the retention decision. All values are segment numbers. The <em>retained
- * range</em> is that of the last decision that the replica has applied.
+ * One replica's input to the retention decision. All values but the last are segment numbers. The
+ * <em>retained range</em> is that of the last decision that the replica has applied.
  *
  * @param expiredNumber lower segments exceed this replica's limits
  * @param exportedNumber the retained range is in this replica's export below this one; {@link
@@ -15,6 +15,7 @@ package org.bilbrook.log.history;
  * @param firstDamagedNumber the first of the retained range that awaits repair, or -1
  * @param unavailableNumber the segment that this replica needs, if every peer has answered without
  *     an intact copy; or -1
+ * @param expiredAgeNs the segments below {@code expiredNumber} are older than this, which may be 0
  */
 public record RetentionReport(
     long expiredNumber,
@@ -24,7 +25,8 @@ public record RetentionReport(
     long firstCompleteNumber,
     long firstIntactNumber,
     long firstDamagedNumber,
-    long unavailableNumber) {
+    long unavailableNumber,
+    long expiredAgeNs) {
   public static final long NO_EXPORT = -1;
 
   /**
@@ -38,6 +40,6 @@ public record RetentionReport(
 
   /** Before the directory is listed. It claims every segment, so it permits no decision. */
   public static RetentionReport createUnlisted(boolean hasExport) {
-    return new RetentionReport(0, hasExport ? 0 : NO_EXPORT, 0, 0, 0, 0, -1, -1);
+    return new RetentionReport(0, hasExport ? 0 : NO_EXPORT, 0, 0, 0, 0, -1, -1, 0);
   }
 }
