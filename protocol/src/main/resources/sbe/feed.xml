@@ -236,7 +236,7 @@
   <sbe:message name="FetchEnd" id="29">
     <field name="nextBatchNumber" id="1" type="int64"/>
     <field name="status" id="2" type="Status"/>
-    <field name="firstSequence" id="4" type="int64" description="With BEFORE_START, the oldest that is retained. With OK and includesEvents, that of a located batch that also holds the previous record, or else 0"/>
+    <field name="firstSequence" id="4" type="int64" description="With BEFORE_START, the oldest that is retained. With OK and includesEvents, that of a located batch that also holds the previous record. With UNAVAILABLE, -1 if the log is damaged there. Otherwise 0"/>
     <data name="reason" id="3" type="text"/>
   </sbe:message>
 </sbe:messageSchema>

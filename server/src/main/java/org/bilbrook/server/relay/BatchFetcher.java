@@ -375,6 +375,11 @@ final class BatchFetcher implements Agent {
         return failures.getLast();
       }
     }
+    if (!results.isEmpty()
+        && results.stream().filter(FetchResult::isDamaged).count() == coreNames.size()) {
+      return FetchResult.createDamageFailure(
+          "the log is damaged at this position on every replica");
+    }
     return FetchResult.createFailure(Status.UNAVAILABLE, "no replica can supply this position now");
   }
 }

@@ -154,7 +154,10 @@ final class BatchReader {
     if (isFinal) {
       failure = result;
     } else if (nowNs - waitStartNs > UNAVAILABLE_TIMEOUT_NS) {
-      failure = FetchResult.createFailure(Status.UNAVAILABLE, result.reason());
+      failure =
+          result.isDamaged()
+              ? result
+              : FetchResult.createFailure(Status.UNAVAILABLE, result.reason());
     }
     retryTimeNs = nowNs + RETRY_DELAY_NS;
     return 0;

@@ -376,9 +376,10 @@ final class FeedStream {
   }
 
   private void handleFailure(FetchResult failure) {
-    // Without an expired model or predecessor, the stream can still start.
-    if (failure.status() == Status.BEFORE_START
-        && (state == State.VERIFYING_POSITION || state == State.SENDING_MODEL)) {
+    // Without an expired predecessor, or an expired or lost model, the stream can still start.
+    if ((failure.status() == Status.BEFORE_START
+            && (state == State.VERIFYING_POSITION || state == State.SENDING_MODEL))
+        || (failure.isDamaged() && state == State.SENDING_MODEL)) {
       state = State.STREAMING;
     } else if (failure.status() == Status.BEFORE_START
         && state == State.LOCATING

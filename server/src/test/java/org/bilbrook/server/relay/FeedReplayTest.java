@@ -21,7 +21,6 @@ import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.relay.RecordingParticipant.Received;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -216,13 +215,25 @@ class FeedReplayTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/lost-model-blocks-replay.md")
   void deliversWithoutModelThatEveryReplicaHasLost() {
     tree.logCopies.forEach(copy -> copy.corruptIndexes.add(101L));
 
     RecordingParticipant participant = startFrom(477);
 
     assertEquals(BATCH_COUNT - 119, participant.deliveries.size());
+  }
+
+  @Test
+  void waitsForModelThatOneReplicaMayHave() {
+    tree.logCopies.forEach(copy -> copy.corruptIndexes.add(101L));
+    tree.logCopies.getFirst().maxIndex = 50;
+
+    RecordingParticipant participant =
+        tree.addParticipant(
+            tree.addFirm(), ParticipantSettings.createDefault().withStartSequence(477));
+    tree.simulation.runFor(5 * SECOND_NS);
+
+    assertEquals(0, participant.deliveries.size());
   }
 
   @Test

@@ -225,7 +225,9 @@ final class ArchiveBatchSource implements FetchServer.BatchSource {
   private static FetchResult runSearch(Supplier<FetchResult> search) {
     try {
       return search.get();
-    } catch (CorruptLogException | UncheckedIOException e) {
+    } catch (CorruptLogException e) {
+      return FetchResult.createDamageFailure("this replica's log is damaged");
+    } catch (UncheckedIOException e) {
       return FetchResult.createFailure(Status.UNAVAILABLE, "this replica cannot read its log");
     }
   }
