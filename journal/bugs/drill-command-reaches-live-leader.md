@@ -1,13 +1,15 @@
-# Open: a drill's command can reach the live leader
+# A drill's command reached the live leader
 
-Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
+Fixed. Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
 
 **Symptom.** The drill's cluster file still had the address of the live leader, and that replica's copy was not started. The drill's `status` showed the live nodes, and its `halt` halted the live market.
 
 **Cause.** A command cannot tell such a file from an outdated one of the live cluster, unless a replica at another of its addresses contradicts the leader.
 
-**Attempts.** `ClusterResolver` [ignores the leader](drill-replica-takes-live-identity.md) if such a replica answers with the topology of another epoch. That passes with scripted replicas, but
-one run on real processes still halted the live market. The cause was not established. The drill probably had no leader, and so no applied topology; the host was also overloaded.
-The next step is to count an answer without a topology, but not that of a moved replica that is only starting.
+A [first rule](drill-replica-takes-live-identity.md) counted only an answer with the topology of another epoch, which a restored replica lacks until the drill has a leader.
 
-**Test.** None.
+**Fix.** A replica's health reply also names the history of its log, and one of another history contradicts the leader. A moved replica that is only starting has the leader's history, or none.
+
+**What remains.** If no replica of the drill answers within 2 s, its file equals an outdated file of the live cluster, and the command reaches the live leader.
+
+**Test.** `LeaderSearchTest.ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses`

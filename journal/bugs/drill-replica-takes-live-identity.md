@@ -1,6 +1,6 @@
 # A drill whose file named one live replica took a member's identity, or halted the market
 
-The identity is fixed, and [the commands only in part](drill-command-reaches-live-leader.md). Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
+Fixed, the commands only by [a second change](drill-command-reaches-live-leader.md). Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
 
 **Symptom.** The drill's cluster file still had the live spare. One restored replica took the identity and the logged address of a restarting live voter, which then exited.
 The drill's `halt` halted the live market.

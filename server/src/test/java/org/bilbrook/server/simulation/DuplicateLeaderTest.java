@@ -1,6 +1,7 @@
 package org.bilbrook.server.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,7 +10,6 @@ import java.util.List;
 import org.bilbrook.server.node.admin.TopologySubscriber;
 import org.bilbrook.server.node.topology.Announcement;
 import org.bilbrook.server.node.topology.LiveTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,6 @@ class DuplicateLeaderTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/duplicate-of-leader-keeps-running.md")
   void refusesDuplicateThatOneFollowerHasAdmitted() {
     ReplicaHost follower =
         run.cluster.replicas.stream().filter(it -> !it.isLeader()).findFirst().orElseThrow();
@@ -60,5 +59,6 @@ class DuplicateLeaderTest {
     run.runForMs(3000);
 
     assertFalse(refusals.isEmpty(), "the duplicate of " + leader.name + " was not refused");
+    assertTrue(leader.isLeader());
   }
 }

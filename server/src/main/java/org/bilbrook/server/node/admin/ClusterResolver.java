@@ -135,10 +135,20 @@ final class ClusterResolver {
           && isLeader(health)
           && listDisputedReplicas(health, List.copyOf(replies.keySet())).stream()
               .map(it -> Objects.requireNonNull(replies.get(it)).result())
-              .anyMatch(it -> it != null && hasTopology(it) && getEpoch(it) != getEpoch(health))) {
+              .anyMatch(it -> it != null && hasOtherHistory(it, health))) {
         excludedEpochs.add(getEpoch(health));
       }
     }
+  }
+
+  /** A replica on a restored log has no topology until its copy of the cluster has a leader. */
+  private static boolean hasOtherHistory(JsonNode health, JsonNode leaderHealth) {
+    return (hasTopology(health) && getEpoch(health) != getEpoch(leaderHealth))
+        || !AddressReport.isSameHistory(getHistoryId(leaderHealth), getHistoryId(health));
+  }
+
+  private static long getHistoryId(JsonNode health) {
+    return health.path(NodeHealth.HISTORY_KEY).asLong(AddressReport.NO_HISTORY);
   }
 
   private boolean isListed(NodeConfig node) {

@@ -30,11 +30,15 @@ public record NodeHealth(
   /** With this argument, the reply to {@link #COMMAND} has the node's view under the same key. */
   static final String MEMBERS_KEY = "members";
 
+  /** The key of {@link AddressReport#getHistoryId}, which accompanies the view since 0.5.0. */
+  static final String HISTORY_KEY = "history_id";
+
   /** Returns the reply to {@link #COMMAND} with {@code arguments}. */
   public JsonNode createReply(Map<String, String> arguments, LiveTopology topology) {
     ObjectNode reply = AdminJson.MAPPER.valueToTree(this);
     if (arguments.containsKey(MEMBERS_KEY)) {
       reply.set(MEMBERS_KEY, AdminJson.MAPPER.valueToTree(topology.createView()));
+      reply.put(HISTORY_KEY, AddressReport.getHistoryId(topology.getLogEpoch()));
     }
     return reply;
   }

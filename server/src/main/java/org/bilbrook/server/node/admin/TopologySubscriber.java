@@ -40,6 +40,9 @@ public final class TopologySubscriber implements Agent {
   private final ReplicaLinks<Replica> replicas;
   private long registryEpoch;
 
+  /** Whether, at some time, every reachable replica had admitted this process. */
+  private boolean wasAdmittedByAll;
+
   /**
    * Creates the links.
    *
@@ -103,11 +106,14 @@ public final class TopologySubscriber implements Agent {
 
   /**
    * A replica that has just started may have admitted the duplicate first, so the replicas vote,
-   * and the leader breaks a tie.
+   * and the leader breaks a tie. The leader's own name has no such verdict, so there a tie is lost
+   * by the process that the replicas have never all admitted.
    */
   private void countVerdicts() {
     int balance = 0;
     String holderAddress = "";
+    boolean isComplete = true;
+    boolean isDisputed = false;
     for (Replica replica : replicas.getLinks()) {
       int weight = replica.isLeader ? 3 : 2;
       if (replica.verdict == Verdict.ADMITTED) {
@@ -115,9 +121,13 @@ public final class TopologySubscriber implements Agent {
       } else if (replica.verdict == Verdict.REFUSED) {
         balance -= weight;
         holderAddress = replica.holderAddress;
+        isDisputed = true;
+      } else {
+        isComplete &= replica.hasFailed;
       }
     }
-    if (balance < 0) {
+    wasAdmittedByAll |= isComplete && !isDisputed && balance > 0;
+    if (balance < 0 || (balance == 0 && isComplete && isDisputed && !wasAdmittedByAll)) {
       topology.setIdentityUnchecked(true);
       refusalHandler.accept(
           "%s already runs at %s, so this process at %s is refused"

@@ -61,11 +61,21 @@ class LeaderSearchTest {
     assertThrows(IOException.class, () -> client.findLeader(Duration.ZERO));
   }
 
-  /** The file is that of a drill, except for the address of the original's leader. */
+  /**
+   * The file is that of a drill, except for the address of the original's leader. Before their
+   * first leader, the drill's replicas have no topology, and restored logs with the history -1.
+   */
   @ParameterizedTest
-  @CsvSource({"2, false", "1, true"})
-  void ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses(long leaderEpoch, boolean isFound)
-      throws IOException {
+  @CsvSource({
+    "2, 1, 0, false",
+    "1, 1, 0, true",
+    "2, 0, -1, false",
+    "2, 0, 1, false",
+    "2, 0, 2, true",
+    "2, 0, 0, true"
+  })
+  void ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses(
+      long leaderEpoch, long topologyVersion, long historyId, boolean isFound) throws IOException {
     Topology listed = Topology.fromCluster(replicas.client.getFile()).withVersion(1);
     Topology original =
         listed.updateMembers(
@@ -77,7 +87,8 @@ class LeaderSearchTest {
         name ->
             name.equals(replicas.leaderName)
                 ? MemberView.fromTopology(leaderEpoch, original)
-                : MemberView.fromTopology(1, listed);
+                : MemberView.fromTopology(topologyVersion, listed.withVersion(topologyVersion));
+    replicas.historySource = name -> name.equals(replicas.leaderName) ? leaderEpoch : historyId;
 
     AdminClient.Resolution resolution = replicas.client.resolveMembers(Duration.ofSeconds(60));
 

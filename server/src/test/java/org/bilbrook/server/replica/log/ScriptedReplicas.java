@@ -35,6 +35,9 @@ final class ScriptedReplicas implements AutoCloseable {
   /** Returns a replica's view by its name, or null for a replica of 0.4.0. */
   volatile Function<String, @Nullable MemberView> viewSource = _ -> null;
 
+  /** Returns the history identifier of a replica's log by its name. */
+  volatile Function<String, Long> historySource = _ -> 0L;
+
   private final PortAllocator ports = new PortAllocator();
   private final NioNetwork network = new NioNetwork();
   private final Map<String, CommandDispatcher> dispatchersByName = new HashMap<>();
@@ -81,6 +84,7 @@ final class ScriptedReplicas implements AutoCloseable {
     boolean isLeader = name.equals(leaderName);
     var health = new NodeHealth(true, isLeader, 1, isLeader ? leaderEpoch : 1, List.of());
     ObjectNode reply = AdminJson.MAPPER.valueToTree(health);
+    reply.put("history_id", historySource.apply(name));
     MemberView view = viewSource.apply(name);
     return view == null ? reply : reply.set("members", AdminJson.MAPPER.valueToTree(view));
   }
