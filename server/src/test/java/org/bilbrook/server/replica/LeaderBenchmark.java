@@ -53,6 +53,10 @@ final class LeaderBenchmark {
       sources.add(new SyntheticSource(sequencer, sourceId, gatewayCount, ordersPerSecond));
       sources.getLast().openSessions();
     }
+    if (SyntheticPublisher.RESULTS_PER_SECOND > 0) {
+      var unused = sequencer.compareAndSet(0, SyntheticPublisher.encodeFirms());
+      sources.getFirst().addPublisher(new SyntheticPublisher(gatewayCount));
+    }
   }
 
   /** The arguments are the gateway count, the orders a second, and the batch interval in ms. */

@@ -20,6 +20,7 @@ import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
 import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One ingress worker of a synthetic market with Zipf rates, and the leader's connection to it. Each
@@ -47,6 +48,7 @@ final class SyntheticSource implements Connection {
   private final int slotsPerFrame;
   private final double busiestOrdersPerNs;
   private final long[] nextSequences;
+  private @Nullable SyntheticPublisher publisher;
   private long slot;
   private long runCount;
   private boolean isReadEnabled = true;
@@ -79,20 +81,30 @@ final class SyntheticSource implements Connection {
             .lastHandoverFragmentNumber(0)
             .limit());
     for (int gatewayId = sourceId; gatewayId < gatewayCount; gatewayId += SOURCE_COUNT) {
-      deliverMessage(
-          new LogonRequestEncoder()
-              .wrapAndApplyHeader(message, 0, header)
-              .gatewayId(gatewayId)
-              .sessionId(SESSION_ID)
-              .clientInstanceId(1)
-              .attempt(1)
-              .isReconnect(Flag.NO)
-              .cancelsOnDisconnect(Flag.NO)
-              .connectTimeNs(0)
-              .isPublisher(Flag.NO)
-              .isConditional(Flag.NO)
-              .limit());
+      requestLogon(gatewayId, Flag.NO);
     }
+  }
+
+  /** Adds results to each further fragment. */
+  void addPublisher(SyntheticPublisher newPublisher) {
+    publisher = newPublisher;
+    requestLogon(newPublisher.getGatewayId(), Flag.YES);
+  }
+
+  private void requestLogon(int gatewayId, Flag isPublisher) {
+    deliverMessage(
+        new LogonRequestEncoder()
+            .wrapAndApplyHeader(message, 0, header)
+            .gatewayId(gatewayId)
+            .sessionId(SESSION_ID)
+            .clientInstanceId(1)
+            .attempt(1)
+            .isReconnect(Flag.NO)
+            .cancelsOnDisconnect(Flag.NO)
+            .connectTimeNs(0)
+            .isPublisher(isPublisher)
+            .isConditional(Flag.NO)
+            .limit());
   }
 
   /** Reports a clock of its own shape for each gateway, the same in every call. */
@@ -146,6 +158,9 @@ final class SyntheticSource implements Connection {
     int firstId = sourceId + SOURCE_COUNT * (int) (slot % slotsPerFrame);
     for (int gatewayId = firstId; gatewayId < gatewayCount; gatewayId += stride) {
       writeRun(gatewayId);
+    }
+    if (publisher != null) {
+      publisher.writeRun(writer, SESSION_ID);
     }
     return writer.finishFragment(slot, (slot + 1) * SLOT_NS);
   }
