@@ -1,5 +1,6 @@
 package org.bilbrook.protocol;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -19,6 +20,9 @@ public final class StreamNames {
 
   /** What a decoder substitutes for invalid input. A client refuses a name that has it. */
   public static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x80 * LOW_BITS;
 
   /** Receives the bytes of one name, without its length. */
   @FunctionalInterface
@@ -81,12 +85,39 @@ public final class StreamNames {
     return length;
   }
 
-  private static boolean isValid(DirectBuffer buffer, int offset, int length) {
-    boolean isValid = length > 0 && length <= MAX_LENGTH;
-    for (int index = offset; isValid && index < offset + length; index++) {
-      int value = buffer.getByte(index) & 0xff;
-      isValid = value >= ' ' && value != 0x7f && value != ',';
+  /** Returns up to 8 bytes from {@code index} of a name, little-endian and padded with zeros. */
+  static long readWord(DirectBuffer buffer, int offset, int length, int index) {
+    int excessCount = Math.max(0, index + Long.BYTES - length);
+    int wordOffset = offset + index - excessCount;
+    if (wordOffset >= 0) {
+      return buffer.getLong(wordOffset, LITTLE_ENDIAN) >>> (excessCount * Byte.SIZE);
     }
-    return isValid;
+    long word = 0;
+    for (int position = length - 1; position >= index; position--) {
+      word = (word << Byte.SIZE) | (buffer.getByte(offset + position) & 0xff);
+    }
+    return word;
+  }
+
+  private static boolean isValid(DirectBuffer buffer, int offset, int length) {
+    if (length == 0 || length > MAX_LENGTH) {
+      return false;
+    }
+    long invalidBits = 0;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      long word = readWord(buffer, offset, length, index);
+      long bits =
+          findBytesBelow(word, ' ')
+              | findBytesBelow(word ^ (0x7f * LOW_BITS), 1)
+              | findBytesBelow(word ^ (',' * LOW_BITS), 1);
+      // The shift discards the padding. A borrow marks only bytes above an invalid one.
+      invalidBits |= bits << (Math.max(0, index + Long.BYTES - length) * Byte.SIZE);
+    }
+    return invalidBits == 0;
+  }
+
+  /** Sets the high bit of the lowest byte below {@code limit}, and of none beneath that byte. */
+  private static long findBytesBelow(long word, int limit) {
+    return (word - limit * LOW_BITS) & ~word & HIGH_BITS;
   }
 }

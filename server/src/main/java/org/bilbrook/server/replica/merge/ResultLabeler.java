@@ -1,6 +1,5 @@
 package org.bilbrook.server.replica.merge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.ResultBody;
 import org.bilbrook.protocol.ResultList;
+import org.bilbrook.protocol.StreamKey;
 import org.bilbrook.protocol.StreamNames;
 import org.bilbrook.protocol.StreamSection;
 import org.bilbrook.server.replica.state.StreamTable;
@@ -32,8 +32,9 @@ public final class ResultLabeler {
   private final Function<String, @Nullable String> firmLookup;
 
   /** Encoded names. A firm keeps its name and its gateways. */
-  private final Map<DirectBuffer, DirectBuffer> firmsByRecipient = new HashMap<>();
+  private final Map<StreamKey, DirectBuffer> firmsByRecipient = new HashMap<>();
 
+  private final StreamKey recipientKey = new StreamKey();
   private final UnsafeBuffer firmName = new UnsafeBuffer();
 
   private final RandomGenerator random;
@@ -145,13 +146,13 @@ public final class ResultLabeler {
   }
 
   private @Nullable DirectBuffer findFirm(DirectBuffer recipient) {
-    DirectBuffer encodedName = firmsByRecipient.get(recipient);
+    DirectBuffer encodedName = firmsByRecipient.get(recipientKey.setName(recipient));
     if (encodedName == null) {
       String text = recipient.getStringWithoutLengthUtf8(0, recipient.capacity());
       String name = firmLookup.apply(text);
       if (name != null) {
         encodedName = new UnsafeBuffer(StreamNames.encodeName("recipient", name));
-        firmsByRecipient.put(new UnsafeBuffer(text.getBytes(UTF_8)), encodedName);
+        firmsByRecipient.put(recipientKey.copyKey(), encodedName);
       }
     }
     return encodedName;

@@ -3,16 +3,16 @@ package org.bilbrook.server.replica.state;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.EntryView;
 import org.bilbrook.protocol.ResultBody;
 import org.bilbrook.protocol.ResultCursor;
+import org.bilbrook.protocol.StreamKey;
 import org.bilbrook.protocol.StreamNames;
 import org.bilbrook.protocol.StreamSection;
 import org.bilbrook.protocol.sbe.control.StreamRecordDecoder;
@@ -30,6 +30,7 @@ public final class StreamTable implements TopicStarts.Index {
 
   /** One stream's head. */
   public static final class Stream {
+    private final StreamKey name;
     private long resultCount;
     private long lastSequence;
     private long previousSequence;
@@ -41,7 +42,12 @@ public final class StreamTable implements TopicStarts.Index {
     /** The latest complete snapshot, or else the first result. */
     private volatile Start start;
 
-    private Stream(Start start) {
+    // The neighbours in a circular list that is sorted by lastSequence.
+    private Stream older = this;
+    private Stream newer = this;
+
+    private Stream(StreamKey name, Start start) {
+      this.name = name;
       this.start = start;
     }
 
@@ -56,7 +62,7 @@ public final class StreamTable implements TopicStarts.Index {
     }
 
     private Stream copyStream() {
-      var copy = new Stream(start);
+      var copy = new Stream(name, start);
       copy.resultCount = resultCount;
       copy.lastSequence = lastSequence;
       copy.openSequence = openSequence;
@@ -67,8 +73,46 @@ public final class StreamTable implements TopicStarts.Index {
 
   private record Start(long sequence, long batchNumber, long lastBatchNumber) {}
 
-  private final Map<DirectBuffer, Stream> topics = new ConcurrentHashMap<>();
-  private final Map<DirectBuffer, Stream> recipients = new HashMap<>();
+  /** The streams of one kind, by name and from the longest idle on. */
+  private static final class StreamList {
+    final Map<StreamKey, Stream> streamsByName = new ConcurrentHashMap<>();
+    final Stream sentinel = new Stream(new StreamKey(), new Start(0, 0, 0));
+
+    void addStream(Stream stream) {
+      streamsByName.put(stream.name, stream);
+      moveToEnd(stream);
+    }
+
+    void moveToEnd(Stream stream) {
+      unlinkStream(stream);
+      stream.older = sentinel.older;
+      stream.newer = sentinel;
+      sentinel.older.newer = stream;
+      sentinel.older = stream;
+    }
+
+    void removeOldest(int count) {
+      for (int index = 0; index < count; index++) {
+        streamsByName.remove(sentinel.newer.name);
+        unlinkStream(sentinel.newer);
+      }
+    }
+
+    void forEachStream(Consumer<Stream> consumer) {
+      for (Stream stream = sentinel.newer; !stream.equals(sentinel); stream = stream.newer) {
+        consumer.accept(stream);
+      }
+    }
+
+    private static void unlinkStream(Stream stream) {
+      stream.older.newer = stream.newer;
+      stream.newer.older = stream.older;
+    }
+  }
+
+  private final StreamList topics = new StreamList();
+  private final StreamList recipients = new StreamList();
+  private final StreamKey key = new StreamKey();
   private final StreamSection section = new StreamSection();
   private final ResultCursor cursor = new ResultCursor();
 
@@ -78,21 +122,24 @@ public final class StreamTable implements TopicStarts.Index {
   /** Returns the table that a leader advances with its proposals. */
   public StreamTable copyTable() {
     var copy = new StreamTable();
-    topics.forEach((name, stream) -> copy.topics.put(name, stream.copyStream()));
-    recipients.forEach((name, stream) -> copy.recipients.put(name, stream.copyStream()));
+    topics.forEachStream(stream -> copy.topics.addStream(stream.copyStream()));
+    recipients.forEachStream(stream -> copy.recipients.addStream(stream.copyStream()));
     return copy;
   }
 
   /** Appends a result with {@code flags} to the stream {@code name}, and returns that stream. */
   public Stream addResult(DirectBuffer name, int flags, long sequence, long batchNumber) {
     boolean isPrivate = (flags & ResultBody.RECIPIENT_FLAG) != 0;
-    Stream stream = (isPrivate ? recipients : topics).get(name);
+    StreamList streams = isPrivate ? recipients : topics;
+    Stream stream = streams.streamsByName.get(key.setName(name));
     if (stream == null) {
-      if (!isPrivate && topics.size() == MAX_TOPIC_COUNT) {
-        removeIdleTopics();
+      if (!isPrivate && streams.streamsByName.size() == MAX_TOPIC_COUNT) {
+        streams.removeOldest(MAX_TOPIC_COUNT / 8);
       }
-      stream = new Stream(new Start(sequence, batchNumber, batchNumber));
-      putStream(isPrivate, name, stream);
+      stream = new Stream(key.copyKey(), new Start(sequence, batchNumber, batchNumber));
+      streams.addStream(stream);
+    } else {
+      streams.moveToEnd(stream);
     }
     stream.resultCount++;
     stream.previousSequence = stream.lastSequence;
@@ -116,10 +163,11 @@ public final class StreamTable implements TopicStarts.Index {
       return null;
     }
     List<Start> starts = new ArrayList<>();
+    var name = new StreamKey();
     StreamNames.visitTopics(
         names,
         (buffer, offset, length) -> {
-          Stream stream = topics.get(new UnsafeBuffer(buffer, offset, length));
+          Stream stream = topics.streamsByName.get(name.setName(buffer, offset, length));
           starts.add(stream == null ? liveEnd : stream.start);
         });
     var sequences = new UnsafeBuffer(new byte[starts.size() * Long.BYTES]);
@@ -155,35 +203,32 @@ public final class StreamTable implements TopicStarts.Index {
     }
   }
 
-  /** Writes every stream, in an order that depends only on the table's content. */
+  /** Writes the streams of each kind in the order of their last results. */
   void writeStreams(ControlWriter control) {
-    for (boolean isPrivate : List.of(false, true)) {
-      (isPrivate ? recipients : topics)
-          .entrySet().stream()
-              .sorted(Comparator.comparingLong(entry -> entry.getValue().lastSequence))
-              .forEach(
-                  entry ->
-                      control.writeStream(
-                          record ->
-                              encodeStream(isPrivate, entry.getKey(), entry.getValue(), record)));
-    }
+    var name = new UnsafeBuffer(new byte[StreamNames.MAX_LENGTH]);
+    topics.forEachStream(
+        it -> control.writeStream(record -> encodeStream(false, it, name, record)));
+    recipients.forEachStream(
+        it -> control.writeStream(record -> encodeStream(true, it, name, record)));
   }
 
+  /** Call it in the order of {@link #writeStreams}. */
   void restoreStream(StreamRecordDecoder record) {
+    var name = new UnsafeBuffer();
+    record.wrapName(name);
     var stream =
         new Stream(
+            key.setName(name).copyKey(),
             new Start(record.startSequence(), record.startBatchNumber(), record.endBatchNumber()));
     stream.resultCount = record.resultCount();
     stream.lastSequence = record.lastSequence();
     stream.openSequence = record.openSequence();
     stream.openBatchNumber = record.openBatchNumber();
-    var name = new UnsafeBuffer();
-    record.wrapName(name);
-    putStream(record.isPrivate() != 0, name, stream);
+    (record.isPrivate() != 0 ? recipients : topics).addStream(stream);
   }
 
   private static void encodeStream(
-      boolean isPrivate, DirectBuffer name, Stream stream, StreamRecordEncoder record) {
+      boolean isPrivate, Stream stream, UnsafeBuffer nameBuffer, StreamRecordEncoder record) {
     record
         .isPrivate((short) (isPrivate ? 1 : 0))
         .resultCount(stream.resultCount)
@@ -193,18 +238,6 @@ public final class StreamTable implements TopicStarts.Index {
         .startSequence(stream.start.sequence())
         .startBatchNumber(stream.start.batchNumber())
         .endBatchNumber(stream.start.lastBatchNumber())
-        .putName(name, 0, name.capacity());
-  }
-
-  private void putStream(boolean isPrivate, DirectBuffer name, Stream stream) {
-    byte[] copy = new byte[name.capacity()];
-    name.getBytes(0, copy);
-    (isPrivate ? recipients : topics).put(new UnsafeBuffer(copy), stream);
-  }
-
-  private void removeIdleTopics() {
-    long[] lastSequences =
-        topics.values().stream().mapToLong(stream -> stream.lastSequence).sorted().toArray();
-    topics.values().removeIf(stream -> stream.lastSequence < lastSequences[MAX_TOPIC_COUNT / 8]);
+        .putName(nameBuffer, 0, stream.name.writeName(nameBuffer));
   }
 }

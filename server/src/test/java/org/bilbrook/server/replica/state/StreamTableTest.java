@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -72,6 +73,28 @@ class StreamTableTest {
 
     assertEquals(1, addResult("idle", UPDATE, sequence++).getResultCount());
     assertEquals(2, addResult("idle", ResultBody.RECIPIENT_FLAG, sequence).getResultCount());
+  }
+
+  /** Replicas of all releases must forget the same topics, since they number the next results. */
+  @Test
+  void forgetsOldestEighthAlsoAfterSnapshotAndCopy() {
+    int count = StreamTable.MAX_TOPIC_COUNT;
+    for (int index = 0; index < 2 * count; index++) {
+      // The second pass reverses the order of use.
+      addResult("topic-" + Math.min(index, 2 * count - 1 - index), UPDATE, index + 1);
+    }
+    state = ReplicatedState.decodeSnapshot(state.encodeSnapshot());
+    StreamTable copy = state.getStreams().copyTable();
+
+    for (StreamTable table : List.of(state.getStreams(), copy)) {
+      long sequence = 2L * count;
+      List<Long> resultCounts = new ArrayList<>();
+      for (int id : List.of(count, count - count / 8 - 1, count - count / 8)) {
+        var name = new UnsafeBuffer(("topic-" + id).getBytes(UTF_8));
+        resultCounts.add(table.addResult(name, UPDATE, ++sequence, 1).getResultCount());
+      }
+      assertEquals(List.of(1L, 3L, 1L), resultCounts);
+    }
   }
 
   /** Each result has a batch of its own. */
