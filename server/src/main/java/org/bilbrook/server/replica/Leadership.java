@@ -269,7 +269,7 @@ final class Leadership {
   /** Runs the periodic duties: eviction, model changes, halts and deferred outcomes. */
   void runTimers(long nowNs, IntPredicate hasConnected, boolean isLogConfirmed) {
     verifiedClock.pollTimeNs();
-    if (proposals.hasCapacity()) {
+    if (hasCapacity()) {
       sources.recordReadyCycle();
     }
     if (nowNs - lastTickNs < TICK_INTERVAL_NS) {
@@ -328,7 +328,11 @@ final class Leadership {
   }
 
   private boolean canPropose() {
-    return proposals.hasCapacity() && services.marketClock().isSynchronized();
+    return hasCapacity() && services.marketClock().isSynchronized();
+  }
+
+  private boolean hasCapacity() {
+    return proposals.hasCapacity() && distributor.hasCapacity();
   }
 
   private long getEntryIntervalNs() {

@@ -459,10 +459,6 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       handler.link.sendHeartbeat(getLeaderTerm(), getPublicEpoch());
       handler.reportObservedCommit();
       handler.advanceSilenceTimer();
-      handler.idleNs += HEARTBEAT_INTERVAL_NS;
-      if (handler.idleNs > SOURCE_IDLE_TIMEOUT_NS) {
-        handler.link.getConnection().close("the source sent nothing within the idle timeout");
-      }
     }
   }
 
@@ -471,9 +467,8 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final FragmentDecoder fragment = new FragmentDecoder();
     private final SourceLink link;
-    private long idleNs;
 
-    /** Unlike {@code idleNs}, this stays 0 while backpressure disables reading. */
+    /** Stays 0 while backpressure disables reading. */
     private long silenceNs;
 
     private boolean isResponsive;
@@ -495,7 +490,6 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     @Override
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
-      idleNs = 0;
       restartSilenceTimer();
       int templateId = MessageSchema.SEQUENCER.readTemplateId(buffer, offset, length);
       header.wrap(buffer, offset);
@@ -546,6 +540,9 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       silenceNs = link.isReadEnabled() ? silenceNs + HEARTBEAT_INTERVAL_NS : 0;
       if (silenceNs > PeerTable.SILENCE_TIMEOUT_NS) {
         setResponsive(false);
+      }
+      if (silenceNs > SOURCE_IDLE_TIMEOUT_NS) {
+        link.getConnection().close("the source sent nothing within the idle timeout");
       }
     }
 

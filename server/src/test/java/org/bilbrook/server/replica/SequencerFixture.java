@@ -33,6 +33,7 @@ final class SequencerFixture implements BatchDistributor {
   Sequencer sequencer;
   boolean isReleasing = true;
   boolean isFeedReachable = true;
+  boolean hasDistributorCapacity = true;
   long minBatchIntervalNs;
 
   /** Unless this is 0, the leader has no market time, and its clock has this error. */
@@ -204,6 +205,11 @@ final class SequencerFixture implements BatchDistributor {
   @Override
   public long getReleasedBatchNumber() {
     return releasedBatchNumber;
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return hasDistributorCapacity;
   }
 
   @Override

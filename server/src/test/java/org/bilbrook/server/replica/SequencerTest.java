@@ -339,6 +339,46 @@ class SequencerTest {
   }
 
   @Test
+  void keepsConnectionWhileReadingIsPausedBeyondIdleTimeout() {
+    fixture.log.isCommitting = false;
+    int maxEntryCount = SequencerSettings.DEFAULTS.maxEntriesInFlight();
+    while (fixture.log.uncommitted.size() < maxEntryCount) {
+      first.addOrder(0, fixture.getTimeNs());
+      fixture.closeAllSlots();
+    }
+    for (int slot = 0; slot < 100; slot++) {
+      for (ScriptedSource source : List.of(first, second)) {
+        source.addOrders(source == first ? 0 : 1, fixture.getTimeNs(), 1000, 500, 8);
+        source.closeThrough(fixture.getTimeNs());
+      }
+      fixture.runMilliseconds(1);
+    }
+    OrderId lastOrder = first.addOrder(0, fixture.getTimeNs());
+
+    for (int interval = 0; interval < 110; interval++) {
+      fixture.closeAllSlots();
+      fixture.runMilliseconds(87);
+    }
+    fixture.log.isCommitting = true;
+    fixture.runMilliseconds(100);
+
+    assertTrue(first.outcomes.containsKey(lastOrder));
+  }
+
+  @Test
+  void proposesNothingWhileDistributorIsFull() {
+    fixture.hasDistributorCapacity = false;
+    OrderId order = first.addOrder(0, timeNs);
+    fixture.closeAllSlots();
+    assertEquals(List.of(), fixture.readOrderIds());
+
+    fixture.hasDistributorCapacity = true;
+    fixture.closeAllSlots();
+
+    assertEquals(List.of(order), fixture.readOrderIds());
+  }
+
+  @Test
   void sequencesResultsWithoutWaitingForWindows() {
     OrderId result = first.addResult(0);
     first.closeThrough(0);

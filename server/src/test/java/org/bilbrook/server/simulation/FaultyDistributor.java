@@ -58,6 +58,11 @@ final class FaultyDistributor implements BatchDistributor {
   }
 
   @Override
+  public boolean hasCapacity() {
+    return delegate.hasCapacity();
+  }
+
+  @Override
   public void onProposed(
       long batchNumber, DirectBuffer buffer, int offset, int length, DirectBuffer privateResults) {
     delegate.onProposed(

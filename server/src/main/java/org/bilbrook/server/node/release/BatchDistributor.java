@@ -31,6 +31,11 @@ public interface BatchDistributor extends Agent {
   /** Ends the leadership and discards the keys of batches that have not committed. */
   void onLeadershipLost();
 
+  /** Returns false while so many batches wait for the release thread that none may be proposed. */
+  default boolean hasCapacity() {
+    return true;
+  }
+
   /**
    * Copies a batch ({@code BatchView} layout). Call it before the log append: the release time is
    * capped relative to this call, which must therefore precede any successor's leadership.

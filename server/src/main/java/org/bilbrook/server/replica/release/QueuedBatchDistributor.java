@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica.release;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueuedBatchDistributor implements BatchDistributor {
   private static final int QUEUE_CAPACITY = 1 << 17;
-  private static final int MAX_SPARE_EVENT_COUNT = 8;
   private static final long MAX_QUEUED_BATCH_BYTES = 64 << 20;
 
   /**
@@ -41,7 +41,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   }
 
   private static final class Event {
-    final ExpandableArrayBuffer batch = new ExpandableArrayBuffer(0);
+    @Nullable ExpandableArrayBuffer batch;
     EventType type = EventType.LEADERSHIP_LOST;
     long epoch;
     long term;
@@ -57,8 +57,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   private final ReleaseCoordinator coordinator;
   private final OneToOneConcurrentArrayQueue<Event> events =
       new OneToOneConcurrentArrayQueue<>(QUEUE_CAPACITY);
-  private final OneToOneConcurrentArrayQueue<Event> spareEvents =
-      new OneToOneConcurrentArrayQueue<>(MAX_SPARE_EVENT_COUNT);
+  private final BatchBufferPool buffers = new BatchBufferPool();
   private final AtomicLong queuedBatchBytes = new AtomicLong();
 
   private final LongConsumer onCommitObserved;
@@ -173,18 +172,23 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   }
 
   @Override
+  public boolean hasCapacity() {
+    return queuedBatchBytes.get() <= MAX_QUEUED_BATCH_BYTES;
+  }
+
+  @Override
   public void onProposed(
       long batchNumber, DirectBuffer buffer, int offset, int length, DirectBuffer privateResults) {
-    if (queuedBatchBytes.get() > MAX_QUEUED_BATCH_BYTES) {
-      return;
-    }
-    queuedBatchBytes.addAndGet(length + privateResults.capacity());
     Event event = claimEvent(EventType.PROPOSED, batchNumber);
     event.proposeTimeNs = node.marketClock().getTimeNs();
-    event.batch.putBytes(0, buffer, offset, length);
     event.batchLength = length;
     event.privateLength = privateResults.capacity();
-    event.batch.putBytes(length, privateResults, 0, event.privateLength);
+    ExpandableArrayBuffer batch = buffers.acquireBuffer();
+    batch.checkLimit(length + event.privateLength);
+    batch.putBytes(0, buffer, offset, length);
+    batch.putBytes(length, privateResults, 0, event.privateLength);
+    event.batch = batch;
+    queuedBatchBytes.addAndGet(batch.capacity());
     publishEvent(event);
   }
 
@@ -232,8 +236,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
   }
 
   private Event claimEvent(EventType type, long batchNumber) {
-    Event spare = spareEvents.poll();
-    Event event = spare == null ? new Event() : spare;
+    var event = new Event();
     event.type = type;
     event.batchNumber = batchNumber;
     event.hash = batchNumber == committedBatchNumber ? committedHash : ReleasePosition.UNKNOWN_HASH;
@@ -257,13 +260,14 @@ public final class QueuedBatchDistributor implements BatchDistributor {
           coordinator.onLeadershipGained(event.epoch, event.term, event.batchNumber, event.hash);
       case LEADERSHIP_LOST -> coordinator.onLeadershipLost();
       case PROPOSED -> {
-        coordinator.onProposed(
-            event.proposeTimeNs, event.batch, event.batchLength, event.privateLength);
-        queuedBatchBytes.addAndGet(-event.batchLength - event.privateLength);
+        ExpandableArrayBuffer batch = Objects.requireNonNull(event.batch);
+        int capacity = batch.capacity();
+        coordinator.onProposed(event.proposeTimeNs, batch, event.batchLength, event.privateLength);
+        queuedBatchBytes.addAndGet(-capacity);
+        buffers.releaseBuffer(batch);
       }
       case COMMITTED -> coordinator.onCommitted(event.batchNumber, event.hash, event.logIndex);
     }
-    spareEvents.offer(event);
     return 1;
   }
 }

@@ -159,7 +159,7 @@ final class ReleaseCoordinator {
           .sendWindowNs(schedule.getSendWindowNs());
       children.broadcastMessage(key.buffer(), key.limit());
     } else {
-      // A batch that overflowed the queue to this thread has no key, and relays fetch it.
+      // A batch that was not proposed to this thread has no key, and relays fetch it.
       releaseTimeNs = schedule.selectReleaseTimeNs(commitTimeNs, commitTimeNs, commitTimeNs, 0);
     }
     // After the whole window, so that an acknowledgement does not precede anyone's feed.
