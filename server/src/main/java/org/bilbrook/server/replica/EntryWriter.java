@@ -74,6 +74,11 @@ final class EntryWriter {
     return nextBatchNumber - 1;
   }
 
+  /** Returns the history hash through the last batch. */
+  long getHistoryHash() {
+    return historyHash;
+  }
+
   void startEntry() {
     batchLength = 0;
     outcomesOffset = EntryView.HEADER_LENGTH;

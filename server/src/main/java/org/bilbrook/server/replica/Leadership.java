@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.agrona.MutableDirectBuffer;
@@ -205,16 +206,24 @@ final class Leadership {
     }
   }
 
+  /** Returns the history hash through the oldest uncommitted entry, which is {@code committed}. */
+  OptionalLong findProposedHash(EntryView committed) {
+    return proposals.findOldestHash(committed.getNextBatchNumber() - 1);
+  }
+
   /** Follows the commit of this leadership's oldest uncommitted entry. */
-  void onEntryApplied(long index, EntryView committed) {
+  void onEntryCommitted(long index, EntryView committed) {
     committedHorizonNs = committed.getHorizonNs();
     proposals.onEntryCommitted(index);
-    dispatcher.onEntryApplied(committed);
     events.onEntryApplied();
     if (committed.hasBatch()) {
       distributor.onCommitted(committed.getBatchNumber(), index);
       tracer.recordCommit(committed.getBatchNumber(), services.marketClock().getTimeNs());
     }
+  }
+
+  void onOutcomesApplied(EntryView committed) {
+    dispatcher.onEntryApplied(committed);
   }
 
   /** Proposes the next entry if one is due, and returns the work count. */
@@ -394,7 +403,8 @@ final class Leadership {
       long timeNs = Math.max(verifiedClock.pollTimeNs(), merger.getHorizonNs());
       entryLength = writer.finishEntry(timeNs, events);
       allSources.forEach(source -> proposals.addReleaseAction(createProgressReport(source)));
-      proposals.addProposal(writer.getLastBatchNumber(), writer.getBatchLength() > 0);
+      proposals.addProposal(
+          writer.getLastBatchNumber(), writer.getHistoryHash(), writer.getBatchLength() > 0);
     } else if (!proposals.hasUncommittedEntries()) {
       allSources.forEach(source -> createProgressReport(source).run());
     }

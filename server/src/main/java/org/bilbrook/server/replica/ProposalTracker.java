@@ -3,6 +3,7 @@ package org.bilbrook.server.replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.server.replica.metrics.StageTimer;
 import org.bilbrook.server.replica.metrics.StageTimer.Stage;
@@ -18,12 +19,15 @@ final class ProposalTracker {
   /** A proposed entry, with the batch that must be released before its actions run. */
   private static final class Proposal {
     final long gateBatchNumber;
+    final long historyHash;
     final boolean hasBatch;
     final List<Runnable> releaseActions;
     long stageStartNs;
 
-    Proposal(long gateBatchNumber, boolean hasBatch, List<Runnable> releaseActions) {
+    Proposal(
+        long gateBatchNumber, long historyHash, boolean hasBatch, List<Runnable> releaseActions) {
       this.gateBatchNumber = gateBatchNumber;
+      this.historyHash = historyHash;
       this.hasBatch = hasBatch;
       this.releaseActions = releaseActions;
     }
@@ -72,9 +76,19 @@ final class ProposalTracker {
   }
 
   /** Adds an entry that is released with {@code gateBatchNumber}: its own batch or the last one. */
-  void addProposal(long gateBatchNumber, boolean hasBatch) {
-    uncommitted.add(new Proposal(gateBatchNumber, hasBatch, releaseActions));
+  void addProposal(long gateBatchNumber, long historyHash, boolean hasBatch) {
+    uncommitted.add(new Proposal(gateBatchNumber, historyHash, hasBatch, releaseActions));
     releaseActions = new ArrayList<>();
+  }
+
+  /**
+   * Returns the oldest uncommitted entry's history hash, if that is through {@code batchNumber}.
+   */
+  OptionalLong findOldestHash(long batchNumber) {
+    Proposal oldest = uncommitted.element();
+    return oldest.gateBatchNumber == batchNumber
+        ? OptionalLong.of(oldest.historyHash)
+        : OptionalLong.empty();
   }
 
   /** Records the stages that the last proposal's batch has passed. */

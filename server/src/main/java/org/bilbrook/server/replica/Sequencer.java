@@ -2,6 +2,7 @@ package org.bilbrook.server.replica;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -186,7 +187,10 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   public void onCommit(long index, long term, DirectBuffer buffer, int offset, int length) {
     entry.wrap(buffer, offset, length);
     appliedIndex = index;
-    state.applyEntry(index, entry);
+    state.applyRecords(
+        index,
+        entry,
+        leadership == null ? OptionalLong.empty() : leadership.findProposedHash(entry));
     publishState();
     if (appliedTerm != term) {
       appliedTerm = term;
@@ -199,7 +203,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
       leaderCommit =
           new LeaderCommit(identity.publicEpoch(), state.getLineage().withFingerprint(fingerprint));
       publishCommittedHash();
-      leadership.onEntryApplied(index, entry);
+      leadership.onEntryCommitted(index, entry);
+    }
+    state.applyOutcomes(entry);
+    if (leadership != null) {
+      leadership.onOutcomesApplied(entry);
     }
   }
 

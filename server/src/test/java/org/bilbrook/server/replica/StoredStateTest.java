@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.replica.LogDirectory;
@@ -108,9 +109,9 @@ class StoredStateTest {
   private static void assertReachesFinalState(ReplicatedState state, long firstIndex) {
     try (LogReader reader = LogDirectory.createReaderFactory(LOG_DIRECTORY).get()) {
       for (long index = firstIndex; reader.readEntry(index); index = reader.getEntryIndex() + 1) {
-        state.applyEntry(
-            reader.getEntryIndex(),
-            new EntryView().wrap(reader.getEntry(), 0, reader.getEntry().capacity()));
+        EntryView view = new EntryView().wrap(reader.getEntry(), 0, reader.getEntry().capacity());
+        state.applyRecords(reader.getEntryIndex(), view, OptionalLong.empty());
+        state.applyOutcomes(view);
       }
     }
     assertEquals(211, state.getNextSequence());

@@ -62,6 +62,7 @@ public final class ReplicatedState {
   private static final int MODEL_VERSION_OFFSET = 8;
   private static final int HISTORY_HASH_OFFSET = 16;
   private static final int SNAPSHOT_HEADER_LENGTH = 24;
+  private static final int MAX_SNAPSHOT_BUFFER_RATIO = 4;
 
   private final Session[] sessions = new Session[Limits.MAX_GATEWAY_COUNT];
 
@@ -76,6 +77,7 @@ public final class ReplicatedState {
 
   private final Map<String, String> firmsByGatewayAlias = new HashMap<>();
 
+  private ExpandableArrayBuffer snapshotEntry = new ExpandableArrayBuffer();
   private Lineage lineage = Lineage.EMPTY;
   private LeadershipIdentity lastLeadership = LeadershipIdentity.NONE;
   private long nextBatchNumber = 1;
@@ -123,12 +125,14 @@ public final class ReplicatedState {
       state.historyHash = buffer.getLong(HISTORY_HASH_OFFSET, LITTLE_ENDIAN);
     }
     state.encodedModel = Arrays.copyOfRange(snapshot, modelOffset, entryOffset);
-    state.applySections(new EntryView().wrap(buffer, entryOffset, snapshot.length - entryOffset));
+    EntryView entry = new EntryView().wrap(buffer, entryOffset, snapshot.length - entryOffset);
+    state.applySections(entry);
+    state.applyOutcomes(entry);
     return state;
   }
 
   public byte[] encodeSnapshot() {
-    var entry = new ExpandableArrayBuffer(256 * 1024);
+    ExpandableArrayBuffer entry = snapshotEntry;
     var outcomesLimit = new MutableInteger(EntryView.HEADER_LENGTH);
     outcomes.forEachUnconfirmed(
         (blocks, offset, _) -> {
@@ -178,22 +182,41 @@ public final class ReplicatedState {
     snapshot.putLong(HISTORY_HASH_OFFSET, historyHash, LITTLE_ENDIAN);
     snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
     snapshot.putBytes(SNAPSHOT_HEADER_LENGTH + encodedModel.length, entry, 0, entryLength);
+    if (entry.capacity() > MAX_SNAPSHOT_BUFFER_RATIO * Math.max(entryLength, 1 << 20)) {
+      snapshotEntry = new ExpandableArrayBuffer(entryLength);
+    }
     return snapshot.byteArray();
   }
 
-  /** Like {@link #applyEntry(EntryView)}, and extends the lineage to {@code index}. */
-  public void applyEntry(long index, EntryView entry) {
+  /**
+   * Like {@link #applyEntry}, except for {@link #applyOutcomes}, which must follow. It also extends
+   * the lineage to {@code index}.
+   *
+   * @param knownHash the history hash through the entry, if this replica has proposed it
+   */
+  public void applyRecords(long index, EntryView entry, OptionalLong knownHash) {
     if (lastLeadership.equals(LeadershipIdentity.NONE)) {
       // A snapshot of an earlier release lacks its last entry's index, and all replicas must agree.
       lineage = lineage.withEnd(index - 1, nextSequence);
     }
-    applyEntry(entry);
+    applyRecords(entry, knownHash);
     boolean isFeedClosed = restorePoint.isUnconfirmed(tradingDecision);
     lineage = lineage.withEnd(index, isFeedClosed ? restorePoint.keptSequence() + 1 : nextSequence);
   }
 
   /** Applies the next committed entry, and fails if it does not continue the total order. */
   public void applyEntry(EntryView entry) {
+    applyRecords(entry, OptionalLong.empty());
+    applyOutcomes(entry);
+  }
+
+  /** Completes {@link #applyRecords}. A batch's release need not wait for this part. */
+  public void applyOutcomes(EntryView entry) {
+    DirectBuffer blocks = entry.getOutcomes();
+    outcomes.addOutcomes(nextBatchNumber - 1, blocks.byteArray(), 0, blocks.capacity());
+  }
+
+  private void applyRecords(EntryView entry, OptionalLong knownHash) {
     if (entry.getBatchNumber() != nextBatchNumber || entry.getFirstSequence() != nextSequence) {
       throw new IllegalStateException(
           "log entry starts at batch %d and sequence %d, expected batch %d and sequence %d"
@@ -201,18 +224,18 @@ public final class ReplicatedState {
                   entry.getBatchNumber(), entry.getFirstSequence(), nextBatchNumber, nextSequence));
     }
     if (entry.hasBatch()) {
-      applyBatch(entry.getBatch());
+      applyBatch(entry.getBatch(), knownHash);
     }
     applySections(entry);
   }
 
-  private void applyBatch(BatchView batch) {
+  private void applyBatch(BatchView batch, OptionalLong knownHash) {
     if (batch.getPreviousHash() != historyHash) {
       throw new IllegalStateException(
           "batch %d has previous hash %016x, expected %016x"
               .formatted(batch.getBatchNumber(), batch.getPreviousHash(), historyHash));
     }
-    historyHash = batch.computeHash();
+    historyHash = knownHash.orElseGet(batch::computeHash);
     modelVersion = batch.getModelVersion();
     announcedState.applyBatch(batch.decodeEvents());
     if (batch.getOrderCount() > 0) {
@@ -337,8 +360,6 @@ public final class ReplicatedState {
     announcedState.applyCommittedState(registry, tradingDecision);
     streams.applyEntry(entry);
     horizonNs = entry.getHorizonNs();
-    DirectBuffer blocks = entry.getOutcomes();
-    outcomes.addOutcomes(nextBatchNumber - 1, blocks.byteArray(), 0, blocks.capacity());
   }
 
   private void applyControlRecord(DirectBuffer buffer, int offset, int length) {
