@@ -21,7 +21,7 @@ public final class BatchOrderer {
   private static final long GATEWAY_MASK = (1L << GATEWAY_BITS) - 1;
 
   private final RadixSorter sorter;
-  private final long[] candidateMasks = new long[Limits.MAX_BATCH_RECORD_COUNT / Long.SIZE];
+  private final CandidateFinder candidates = new CandidateFinder();
 
   /** Replaces the tie hash during {@link #orderKeysWithTieRanks}. */
   private @Nullable LongUnaryOperator tieRanks;
@@ -68,20 +68,16 @@ public final class BatchOrderer {
           "count " + count + " exceeds the batch limit " + Limits.MAX_BATCH_RECORD_COUNT);
     }
     sorter.sortRange(entries, 0, count, GATEWAY_BITS);
-    findCandidates(entries, count, model);
+    int candidateCount = candidates.findCandidates(entries, count, model);
     int index = 0;
-    for (int first = 0; first < count; first += Long.SIZE) {
-      for (long mask = candidateMasks[first / Long.SIZE]; mask != 0; mask &= mask - 1) {
-        int candidate = first + Long.numberOfTrailingZeros(mask);
-        if (candidate >= index) {
-          // The tie's hash order may also move its first entry, which is not a candidate itself.
-          boolean isTie =
-              candidate > index
-                  && getKeyOffsetNs(entries[candidate]) == getKeyOffsetNs(entries[candidate - 1]);
-          index =
-              insertUntilStable(
-                  entries, isTie ? candidate - 1 : candidate, count, model, baseTimeNs, seed);
+    for (int i = 0; i < candidateCount; i++) {
+      int from = candidates.getIndex(i);
+      if (from >= index) {
+        // A tie's hash order may also move its first entries, which are not candidates themselves.
+        while (from > index && getKeyOffsetNs(entries[from]) == getKeyOffsetNs(entries[from - 1])) {
+          from--;
         }
+        index = insertUntilStable(entries, from, count, model, baseTimeNs, seed);
       }
     }
   }
@@ -101,26 +97,8 @@ public final class BatchOrderer {
   }
 
   /**
-   * Marks the entries that tie with their sorted predecessor or may pass it. No branch and no store
-   * address depends on a margin, so that the cache misses in the margin table overlap.
-   */
-  private void findCandidates(long[] entries, int count, PreparedModel model) {
-    for (int first = 0; first < count; first += Long.SIZE) {
-      long mask = 0;
-      int end = Math.min(count, first + Long.SIZE);
-      for (int index = Math.max(1, first); index < end; index++) {
-        long gapNs = getKeyOffsetNs(entries[index]) - getKeyOffsetNs(entries[index - 1]);
-        long marginNs =
-            model.getMarginLimitNs(getGatewayId(entries[index - 1]), getGatewayId(entries[index]));
-        mask |= ((gapNs - 1) | (gapNs - marginNs)) >>> (Long.SIZE - 1) << (index - first);
-      }
-      candidateMasks[first / Long.SIZE] = mask;
-    }
-  }
-
-  /**
    * Inserts entries from {@code from} on, until one stays in its sorted position: its successor
-   * then has the predecessor that {@link #findCandidates} assumed. Returns the successor's index.
+   * then has the predecessor that {@link CandidateFinder} assumed. Returns the successor's index.
    */
   private int insertUntilStable(
       long[] entries, int from, int count, PreparedModel model, long baseTimeNs, long seed) {
@@ -128,13 +106,14 @@ public final class BatchOrderer {
     while (index < count) {
       long entry = entries[index];
       int end = index + 1;
-      while (end < count && getKeyOffsetNs(entries[end]) == getKeyOffsetNs(entry)) {
-        end++;
+      boolean hasOneGateway = true;
+      for (; end < count && getKeyOffsetNs(entries[end]) == getKeyOffsetNs(entry); end++) {
+        hasOneGateway &= entries[end] == entry;
       }
-      if (end > index + 1) {
+      if (!hasOneGateway) {
         breakTie(entries, index, end, baseTimeNs, seed);
         insertTiedEntries(entries, index, end, model);
-      } else if (!insertCopies(entries, index, 1, model)) {
+      } else if (!insertCopies(entries, index, end - index, model)) {
         return end;
       }
       index = end;
@@ -144,13 +123,6 @@ public final class BatchOrderer {
 
   private void breakTie(long[] entries, int from, int to, long baseTimeNs, long seed) {
     long keyOffsetNs = getKeyOffsetNs(entries[from]);
-    int firstOther = from + 1;
-    while (firstOther < to && entries[firstOther] == entries[from]) {
-      firstOther++;
-    }
-    if (firstOther == to) {
-      return;
-    }
     for (int i = from; i < to; i++) {
       int gatewayId = getGatewayId(entries[i]);
       long rank =

@@ -42,6 +42,10 @@ public final class PreparedModel {
   /** The margins rounded up to units of 8 ns, in a table that fits the processor's cache. */
   private final byte[] coarseMargins;
 
+  // By gateway, its largest margin as the earlier and as the later of a pair, and at least 1.
+  private final int[] maxEarlierMarginsNs;
+  private final int[] maxLaterMarginsNs;
+
   /** The median of each entry's residual. */
   private final int[] locationsNs;
 
@@ -68,10 +72,9 @@ public final class PreparedModel {
     locationsNs = entries.stream().mapToInt(e -> e.getKnotNs(Shape.MEDIAN_INDEX)).toArray();
     int[] boundsNs = fillMargins();
     coarseMargins = new byte[marginsNs.length];
-    for (int i = 0; i < marginsNs.length; i++) {
-      int units = ((Math.max(0, marginsNs[i]) - 1) >> COARSE_MARGIN_SHIFT) + 1;
-      coarseMargins[i] = (byte) Math.min(UNLIMITED_COARSE_MARGIN, units);
-    }
+    maxEarlierMarginsNs = new int[Limits.MAX_GATEWAY_COUNT];
+    maxLaterMarginsNs = new int[Limits.MAX_GATEWAY_COUNT];
+    fillMarginLimits();
     Arrays.setAll(movementBoundsNs, gatewayId -> boundsNs[indexByGateway[gatewayId]]);
     maxEarlyShiftNs = fillShifts();
   }
@@ -86,6 +89,8 @@ public final class PreparedModel {
     movementBoundsNs = source.movementBoundsNs;
     marginsNs = source.marginsNs;
     coarseMargins = source.coarseMargins;
+    maxEarlierMarginsNs = source.maxEarlierMarginsNs;
+    maxLaterMarginsNs = source.maxLaterMarginsNs;
     locationsNs = source.locationsNs;
     maxEarlyShiftNs = fillShifts();
   }
@@ -164,12 +169,29 @@ public final class PreparedModel {
 
   /** Returns an upper limit on {@link #getMarginNs}, without a branch and at a lower cost. */
   long getMarginLimitNs(int earlierGatewayId, int laterGatewayId) {
-    long units = coarseMargins[getPairIndex(earlierGatewayId, laterGatewayId)] & 0xff;
+    return decodeMarginLimitNs(coarseMargins[getPairIndex(earlierGatewayId, laterGatewayId)]);
+  }
+
+  /** Returns a positive upper limit on {@link #getMarginNs} that needs no table of pairs. */
+  int getMaxMarginNs(int earlierGatewayId, int laterGatewayId) {
+    return Math.min(maxEarlierMarginsNs[earlierGatewayId], maxLaterMarginsNs[laterGatewayId]);
+  }
+
+  /** Copies the coarse margins at the first {@code count} of {@code pairIndexes}. */
+  void copyCoarseMargins(int[] pairIndexes, byte[] target, int count) {
+    byte[] margins = coarseMargins;
+    for (int i = 0; i < count; i++) {
+      target[i] = margins[pairIndexes[i]];
+    }
+  }
+
+  static long decodeMarginLimitNs(byte coarseMargin) {
+    long units = coarseMargin & 0xff;
     // Only UNLIMITED_COARSE_MARGIN carries into the ninth bit.
     return units << COARSE_MARGIN_SHIFT | ((units + 1) >> Byte.SIZE) << Integer.SIZE;
   }
 
-  private int getPairIndex(int earlierGatewayId, int laterGatewayId) {
+  int getPairIndex(int earlierGatewayId, int laterGatewayId) {
     return indexByGateway[laterGatewayId] * entryCount + indexByGateway[earlierGatewayId];
   }
 
@@ -198,6 +220,24 @@ public final class PreparedModel {
 
   MedianTable getMedianTable() {
     return medianTable;
+  }
+
+  /** Fills the coarse margins, and each gateway's largest ones. */
+  private void fillMarginLimits() {
+    int[] earlierMaximaNs = new int[entryCount];
+    int[] laterMaximaNs = new int[entryCount];
+    for (int later = 0; later < entryCount; later++) {
+      for (int earlier = 0; earlier < entryCount; earlier++) {
+        int marginNs = Math.max(0, marginsNs[later * entryCount + earlier]);
+        int units = ((marginNs - 1) >> COARSE_MARGIN_SHIFT) + 1;
+        coarseMargins[later * entryCount + earlier] =
+            (byte) Math.min(UNLIMITED_COARSE_MARGIN, units);
+        earlierMaximaNs[earlier] = Math.max(earlierMaximaNs[earlier], marginNs);
+        laterMaximaNs[later] = Math.max(laterMaximaNs[later], marginNs);
+      }
+    }
+    Arrays.setAll(maxEarlierMarginsNs, id -> Math.max(1, earlierMaximaNs[indexByGateway[id]]));
+    Arrays.setAll(maxLaterMarginsNs, id -> Math.max(1, laterMaximaNs[indexByGateway[id]]));
   }
 
   /** Fills the shape offsets and the penalties, and returns the largest early shift. */

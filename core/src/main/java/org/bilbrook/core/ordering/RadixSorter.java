@@ -5,10 +5,10 @@ import java.util.Arrays;
 /** Sorts non-negative longs by a range of their bits, without allocating. Not thread-safe. */
 public final class RadixSorter {
   private static final int MAX_INSERTION_SORT_COUNT = 40;
-  private static final int MAX_DIGIT_BITS = 11;
+  private static final int MAX_DIGIT_BITS = 12;
 
   private final long[] scratch;
-  private final int[] positions = new int[1 << MAX_DIGIT_BITS];
+  private final int[] digitPositions = new int[1 << MAX_DIGIT_BITS];
 
   /** Creates a sorter for ranges of up to {@code capacity} values. */
   public RadixSorter(int capacity) {
@@ -63,6 +63,7 @@ public final class RadixSorter {
       int shift,
       int digitBits) {
     int mask = (1 << digitBits) - 1;
+    int[] positions = digitPositions;
     Arrays.fill(positions, 0, mask + 1, 0);
     for (int i = sourceFrom; i < sourceFrom + count; i++) {
       positions[(int) ((source[i] - base) >>> shift) & mask]++;
