@@ -22,6 +22,7 @@ public final class BatchWriter {
 
   private final int maxFixedRecordCount;
 
+  private final BitColumnWriter columns = new BitColumnWriter();
   private final ExpandableArrayBuffer payloads = new ExpandableArrayBuffer();
 
   /** The Streams and Events sections of the next batch. */
@@ -329,10 +330,10 @@ public final class BatchWriter {
     finishSection(BatchSections.SOURCES, writeSourceColumn(boundsOffset, 0));
     finishSection(
         BatchSections.SOURCE_INDEXES,
-        BitColumn.writeColumn(buffer, sectionsLimit, sourceIndexes, recordCount));
+        columns.writeColumn(buffer, sectionsLimit, sourceIndexes, recordCount));
     finishSection(
         BatchSections.PAYLOAD_LENGTHS,
-        BitColumn.writeColumn(buffer, sectionsLimit, payloadLengths, recordCount));
+        columns.writeColumn(buffer, sectionsLimit, payloadLengths, recordCount));
     if (orderCount > 0) {
       finishSection(BatchSections.TIMES, writeTimes());
     }
@@ -342,7 +343,7 @@ public final class BatchWriter {
     for (int i = 0; i < sourceCount; i++) {
       columnValues[i] = (int) (sourceKeys[i] >> keyShift);
     }
-    return BitColumn.writeColumn(buffer, columnOffset, columnValues, sourceCount);
+    return columns.writeColumn(buffer, columnOffset, columnValues, sourceCount);
   }
 
   private int writeTimes() {
@@ -359,8 +360,8 @@ public final class BatchWriter {
       }
       columnValues[group] = minNs;
     }
-    int timesOffset = BitColumn.writeColumn(buffer, sectionsLimit, columnValues, groupCount);
-    return BitColumn.writeColumn(buffer, timesOffset, timeOffsetsNs, orderCount);
+    int timesOffset = columns.writeColumn(buffer, sectionsLimit, columnValues, groupCount);
+    return columns.writeColumn(buffer, timesOffset, timeOffsetsNs, orderCount);
   }
 
   private void finishSection(int type, int limit) {

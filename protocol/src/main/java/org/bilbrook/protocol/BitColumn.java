@@ -3,7 +3,6 @@ package org.bilbrook.protocol;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 
 /**
  * A flyweight over bit-packed ints, each of which is read in constant time.
@@ -25,38 +24,6 @@ final class BitColumn {
   private int width;
   private int base;
   private int mask;
-
-  /** Writes the first {@code count} of {@code values}, and returns the offset after them. */
-  static int writeColumn(MutableDirectBuffer buffer, int offset, int[] values, int count) {
-    int min = count == 0 ? 0 : values[0];
-    int max = min;
-    for (int i = 0; i < count; i++) {
-      min = Math.min(min, values[i]);
-      max = Math.max(max, values[i]);
-    }
-    int width = Integer.SIZE - Integer.numberOfLeadingZeros(max - min);
-    buffer.putInt(offset, min, LITTLE_ENDIAN);
-    buffer.putByte(offset + Integer.BYTES, (byte) width);
-    int limit = offset + HEADER_LENGTH;
-    long bits = 0;
-    int bitCount = 0;
-    for (int i = 0; i < count; i++) {
-      long value = Integer.toUnsignedLong(values[i] - min);
-      bits |= value << bitCount;
-      bitCount += width;
-      if (bitCount >= Long.SIZE) {
-        buffer.putLong(limit, bits, LITTLE_ENDIAN);
-        limit += Long.BYTES;
-        bitCount -= Long.SIZE;
-        bits = value >>> (width - bitCount);
-      }
-    }
-    for (; bitCount > 0; bitCount -= Byte.SIZE) {
-      buffer.putByte(limit++, (byte) bits);
-      bits >>>= Byte.SIZE;
-    }
-    return limit;
-  }
 
   /**
    * Points this view at a column of {@code count} values, and returns the offset after it.

@@ -26,7 +26,7 @@ class BitColumnTest {
         var column = new BitColumn();
         int[] copiedValues = new int[count];
 
-        assertEquals(length, BitColumn.writeColumn(buffer, OFFSET, values, count));
+        assertEquals(length, new BitColumnWriter().writeColumn(buffer, OFFSET, values, count));
         column.wrapColumn(buffer, OFFSET, length, count);
         column.copyValues(buffer, copiedValues, count);
 
