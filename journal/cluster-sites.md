@@ -53,6 +53,6 @@ without a site is judged as in 0.4.0, and so is an epoch that a witness knows on
 
 - A copy at the same addresses, on an isolated network, is the same site. Its nodes cannot reach the original, but a firm can carry a receipt across, so such a copy needs its own receipt key.
 - A cluster that moves onto its drill's hosts is stopped by the drill's witness files and receipts, as in 0.4.0.
-- A drill of a backup from before a move, on the former hosts, [keeps the site](bugs/drill-on-former-hosts.md).
+- A drill of a backup from before a move, on the former hosts, [keeps the site](bugs/drill-on-former-hosts.md). Only an ingress that saw the live market commit meanwhile ignores its receipts.
 - Cloned replica disks that start without `log restore` continue the epoch. That is the same execution as a move of the whole cluster.
 - A real move to a standby location is the same execution as a drill, so its witnesses do not stop the old location if that starts again.

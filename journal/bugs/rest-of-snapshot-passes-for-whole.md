@@ -6,6 +6,12 @@ Known from [the fix of the input's end](end-of-input-completes-snapshot.md).
 
 **Cause.** The input has no field for a first part, so `submit` marks the first part that it reads of a topic. The libraries take that flag from the program.
 
-**Fix.** None was attempted. It needs a required field on first parts, which would break every existing producer.
+**Options.** None was built.
+
+| Option | Obstacle |
+|---|---|
+| Require a field on every first part | It breaks every existing producer |
+| Require it only while the topic has an incomplete snapshot of another session | `submit` cannot learn that, since the gateway protocol has no such query and a publisher may have no feed. It would also refuse each existing producer that starts again from its first part, as documented |
+| An optional field that marks a continuation | The producer that has this bug would not send it |
 
 **Test.** None, because that input equals the input of a shorter, whole snapshot.

@@ -1,4 +1,4 @@
-# Open: a restore frees gateway ids
+# A restore freed gateway ids
 
 An independent model tester of the operator's tools found it by reading.
 
@@ -7,13 +7,18 @@ the epochs attributes orders to the wrong firm. The first firm's token stays inv
 
 **Cause.** `RegistryEditor.getNextGatewayId` follows the highest id in the registry, which the restore has put back.
 
-**Attempts.** None was built.
+**Fix.** Each ingress and relay stores the firm that it has last seen with each id. A command that assigns ids asks them first, and gives a lost id only to a firm of the same name (`GatewayIdAllocator`).
+So repeated commands assign the original ids in any order. The runbook now starts those nodes before it repeats the commands.
 
-| Option | Obstacle |
+| Option | Verdict |
 |---|---|
 | Skip a block of ids in each epoch | No block is large enough for an import, and there are only 4,096 ids |
-| Witnesses store and report the highest id | It needs a logged lower bound in the registry, and `firm add` would have to wait for every witness. A restore after the loss of all hosts has none |
+| Witnesses store only the highest id | A firm would get new ids when its `firm add` is repeated [after a loss](../../docs/operations/recovery.md#after-a-loss) |
+| Wait for every witness | Any one that saw the assignment suffices, and a lost host would block every `firm add` |
+| **Names and ids, from the reachable witnesses** | No logged format changes |
 
-Either would also give a firm new ids when its `firm add` is repeated [after a loss](../../docs/operations/recovery.md#after-a-loss). Today, the lost commands in their original order assign the original ids.
+**Cost.** Such a command waits up to 2 s for a node that does not answer.
 
-**Test.** `ControlServiceTest.restoreFreesNoGatewayIdThatIngressHasSeen`, an expected failure.
+**Still open.** An id passes on if no reachable node has stored its assignment, as after the loss of all hosts. Nothing else knows of it then.
+
+**Tests.** `ControlServiceTest.restoreFreesNoGatewayIdThatIngressHasSeen` and `WitnessStoreTest.gatewayOwnersOutlastRestartAndShorterRegistry`.

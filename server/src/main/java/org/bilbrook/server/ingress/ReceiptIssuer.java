@@ -6,7 +6,7 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.GatewayMessages;
 import org.bilbrook.protocol.sbe.gateway.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.gateway.ReceiptEncoder;
-import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.Receipt;
 import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bilbrook.server.node.witness.WitnessStore;
 import org.bilbrook.server.node.witness.WitnessStore.ReceiptVerdict;
@@ -26,7 +26,7 @@ public final class ReceiptIssuer {
     this.store = store;
     this.key = key;
     if (key != null) {
-      store.setCommitListener(lineage -> message = encodeMessage(key.createReceipt(lineage)));
+      store.setCommitListener(receipt -> message = encodeMessage(key.createReceipt(receipt)));
     }
   }
 
@@ -42,8 +42,8 @@ public final class ReceiptIssuer {
    * @throws FormatException if the receipt is not authentic
    */
   ReceiptVerdict checkReceipt(Logon logon) {
-    Lineage lineage = key == null ? null : key.openReceipt(logon.receipt());
-    return lineage == null ? ReceiptVerdict.CONSISTENT : store.recordReceipt(lineage);
+    Receipt receipt = key == null ? null : key.openReceipt(logon.receipt());
+    return receipt == null ? ReceiptVerdict.CONSISTENT : store.recordReceipt(receipt);
   }
 
   private static DirectBuffer encodeMessage(String receipt) {

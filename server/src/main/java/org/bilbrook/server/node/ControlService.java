@@ -46,6 +46,9 @@ public final class ControlService {
       RegistrySubscriber subscriber = createSubscriber(runtime, network, registry);
       registryAgent = subscriber;
       runtime.addStatus(RegistrySubscriber.STATUS_SECTION, subscriber::getUnreachableReplicas);
+      runtime.addAdminCommand(
+          RegistryCommands.GATEWAY_OWNERS_COMMAND,
+          _ -> runtime.getWitnessStore().getGatewayOwners());
       runtime.addReadinessCheck("firm registry is loaded", () -> registry.get().isLoaded());
     } else {
       var publisher =

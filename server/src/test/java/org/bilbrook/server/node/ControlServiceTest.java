@@ -52,7 +52,6 @@ import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.EventLoop;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Poller;
@@ -275,7 +274,6 @@ class ControlServiceTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/restore-frees-gateway-ids.md")
   void restoreFreesNoGatewayIdThatIngressHasSeen() throws IOException {
     addFirm("acme");
     ConfigurationStore.Document backup = store.document;
@@ -286,6 +284,7 @@ class ControlServiceTest {
     store.history = new ConfigurationStore.History(2, true);
 
     assertNotEquals(lost.gatewayIds(), addFirm("gamma").gatewayIds());
+    assertEquals(lost.gatewayIds(), addFirm("beta").gatewayIds());
   }
 
   @Test

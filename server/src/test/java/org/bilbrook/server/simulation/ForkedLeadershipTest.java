@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.Receipt;
 import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bilbrook.server.node.witness.WitnessFile;
 import org.bilbrook.server.node.witness.WitnessStore;
@@ -66,7 +67,8 @@ class ForkedLeadershipTest {
     ingress.start();
     run.runForMs(2000);
     var key = new ReceiptKey(new byte[ReceiptKey.LENGTH], 1);
-    Lineage receipt = key.openReceipt(key.createReceipt(changeCommit(fingerprintMask, 0)));
+    Receipt receipt =
+        key.openReceipt(key.createReceipt(new Receipt(changeCommit(fingerprintMask, 0), 0)));
 
     ingress.getContext().getWitnessStore().recordReceipt(receipt);
     run.runForMs(1000);

@@ -17,6 +17,7 @@ import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.server.node.admin.TestRegistries;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.witness.Lineage;
+import org.bilbrook.server.node.witness.Receipt;
 import org.bilbrook.server.node.witness.ReceiptKey;
 import org.bilbrook.server.node.witness.WitnessFile;
 import org.bilbrook.server.node.witness.WitnessStore;
@@ -221,7 +222,7 @@ class RollbackTest {
 
     assertTradesAfterLogonWith(oldReceipt);
     assertTradesAfterLogonWith(
-        new ReceiptKey(new byte[ReceiptKey.LENGTH], 0).createReceipt(invented));
+        new ReceiptKey(new byte[ReceiptKey.LENGTH], 0).createReceipt(new Receipt(invented, 0)));
     gateway.crash();
     gateway.startWithReceipt(oldReceipt.substring(0, oldReceipt.length() - 32) + "A".repeat(32));
     run.runForMs(1000);
@@ -267,7 +268,9 @@ class RollbackTest {
           .filter(it -> it.config.role() != NodeRole.REPLICA)
           .forEach(it -> assertTrue(loadLastLineage(it).coversLineage(commit), it.name));
       for (GatewayHost host : cluster.gateways) {
-        assertTrue(key.openReceipt(host.getClient().getReceipt()).coversLineage(commit), host.name);
+        Receipt receipt = key.openReceipt(host.getClient().getReceipt());
+        assertTrue(receipt.lineage().coversLineage(commit), host.name);
+        assertTrue(receipt.utcTimeMs() > 0, host.name);
       }
     }
   }

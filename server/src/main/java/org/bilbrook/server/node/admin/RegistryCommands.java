@@ -12,6 +12,9 @@ public final class RegistryCommands {
   static final String TIME_COMMAND = "registry.time";
   static final String EPOCH_COMMAND = "registry.epoch";
 
+  /** On an ingress or a relay, returns the firm that it has last seen with each gateway id. */
+  public static final String GATEWAY_OWNERS_COMMAND = "registry.gateway_owners";
+
   private static final long COMMIT_TIMEOUT_S = 10;
 
   private RegistryCommands() {}

@@ -4,10 +4,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
-import org.bilbrook.protocol.Limits;
 
 /**
  * Computes the list of firms after a change. Each change is idempotent, so that it can be applied
@@ -19,9 +18,12 @@ final class RegistryEditor {
 
   /** Appends a firm for each of {@code specs}, with the token hash at the same index. */
   static List<Firm> addFirms(
-      FirmRegistry registry, List<FirmSpec> specs, List<String> tokenHashes) {
+      FirmRegistry registry,
+      List<FirmSpec> specs,
+      List<String> tokenHashes,
+      Map<Integer, String> witnessedOwners) {
     List<Firm> firms = new ArrayList<>(registry.getFirms());
-    int nextGatewayId = getNextGatewayId(firms);
+    var allocator = new GatewayIdAllocator(firms, witnessedOwners);
     Set<String> names = new HashSet<>();
     for (int index = 0; index < specs.size(); index++) {
       FirmSpec spec = specs.get(index);
@@ -38,10 +40,9 @@ final class RegistryEditor {
                   spec.name(),
                   tokenHashes.get(index),
                   spec.roles(),
-                  allocateGatewayIds(nextGatewayId, spec.gatewayCount()))
+                  allocator.allocateIds(spec.name(), spec.gatewayCount()))
               .withZone(spec.zone())
               .withLimits(spec.limits()));
-      nextGatewayId += spec.gatewayCount();
     }
     return firms;
   }
@@ -52,20 +53,23 @@ final class RegistryEditor {
       List<String> names,
       List<String> tokenHashes,
       TokenRotation rotation,
-      long unixTimeMs) {
+      long unixTimeMs,
+      Map<Integer, String> witnessedOwners) {
     if (Set.copyOf(names).size() < names.size()) {
       throw new IllegalArgumentException("a firm is named twice in " + names);
     }
     List<Firm> firms = new ArrayList<>(registry.getFirms());
+    var allocator = new GatewayIdAllocator(firms, witnessedOwners);
     for (int index = 0; index < names.size(); index++) {
       Firm firm = getFirm(registry, names.get(index));
       if (!firm.access().tokenHash().equals(tokenHashes.get(index))) {
         firm = firm.withAccess(rotateToken(firm, tokenHashes.get(index), rotation, unixTimeMs));
       }
       Set<FirmRole> roles = rotation.roles();
-      firm = roles == null ? firm : changeRoles(firms, firm, roles);
+      firm = roles == null ? firm : changeRoles(allocator, firm, roles);
       Integer gatewayCount = rotation.gatewayCount();
-      firms.set(firm.id(), gatewayCount == null ? firm : extendGateways(firms, firm, gatewayCount));
+      firms.set(
+          firm.id(), gatewayCount == null ? firm : extendGateways(allocator, firm, gatewayCount));
     }
     return firms;
   }
@@ -92,7 +96,7 @@ final class RegistryEditor {
   }
 
   /** A gateway id stays with its firm, and never changes between orders and results. */
-  private static Firm changeRoles(List<Firm> firms, Firm firm, Set<FirmRole> roles) {
+  private static Firm changeRoles(GatewayIdAllocator allocator, Firm firm, Set<FirmRole> roles) {
     FirmSpec.checkRoles(roles);
     if (roles.contains(FirmRole.PUBLISHER) != firm.hasRole(FirmRole.PUBLISHER)) {
       throw new IllegalArgumentException(
@@ -103,7 +107,7 @@ final class RegistryEditor {
       changed = changed.withAccess(changed.access().withReadOnlyToken(""));
     }
     return roles.contains(FirmRole.GATEWAY) && firm.gatewayIds().isEmpty()
-        ? changed.withGatewayIds(allocateGatewayIds(getNextGatewayId(firms), 1))
+        ? changed.withGatewayIds(allocator.allocateIds(firm.name(), 1))
         : changed;
   }
 
@@ -150,7 +154,7 @@ final class RegistryEditor {
   }
 
   /** Returns {@code firm} with new gateway ids appended until it has {@code gatewayCount}. */
-  private static Firm extendGateways(List<Firm> firms, Firm firm, int gatewayCount) {
+  private static Firm extendGateways(GatewayIdAllocator allocator, Firm firm, int gatewayCount) {
     List<Integer> ids = new ArrayList<>(firm.gatewayIds());
     if (ids.isEmpty()) {
       throw new IllegalArgumentException(firm.name() + " has no gateway or publisher role");
@@ -159,7 +163,7 @@ final class RegistryEditor {
       throw new IllegalArgumentException(
           firm.name() + " has " + ids.size() + " gateway ids, which cannot be taken back");
     }
-    ids.addAll(allocateGatewayIds(getNextGatewayId(firms), gatewayCount - ids.size()));
+    ids.addAll(allocator.allocateIds(firm.name(), gatewayCount - ids.size()));
     return firm.withGatewayIds(ids);
   }
 
@@ -176,18 +180,5 @@ final class RegistryEditor {
       throw new IllegalArgumentException("no firm is named " + name);
     }
     return firm;
-  }
-
-  private static int getNextGatewayId(List<Firm> firms) {
-    return firms.stream().flatMap(firm -> firm.gatewayIds().stream()).reduce(-1, Math::max) + 1;
-  }
-
-  private static List<Integer> allocateGatewayIds(int firstId, int count) {
-    if (count > Limits.MAX_GATEWAY_COUNT - firstId) {
-      throw new IllegalArgumentException(
-          "cannot assign %d more gateway ids: %d of %d are in use"
-              .formatted(count, firstId, Limits.MAX_GATEWAY_COUNT));
-    }
-    return IntStream.range(firstId, firstId + count).boxed().toList();
   }
 }

@@ -204,6 +204,12 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
               update.registryVersion(), AdminCodec.readBytes(update::wrapContent)),
           new ConfigurationStore.History(update.epoch(), update.isConfirmed() != 0));
       holder.setLostCommit(isLossReported());
+      Map<Integer, String> owners = new HashMap<>();
+      holder
+          .get()
+          .getFirms()
+          .forEach(firm -> firm.gatewayIds().forEach(id -> owners.put(id, firm.name())));
+      witness.recordGatewayOwners(owners);
     } else {
       ignoredEpoch = update.epoch();
     }
@@ -242,7 +248,7 @@ public final class RegistrySubscriber implements Agent, ConnectionHandler {
       if (hasMajority(epoch)) {
         witness.setReplicaAddresses(siteId, addresses);
       }
-      witness.recordCommit(lineage.withSiteId(siteId));
+      witness.recordCommit(lineage.withSiteId(siteId), utcClockMs.getAsLong());
     }
   }
 

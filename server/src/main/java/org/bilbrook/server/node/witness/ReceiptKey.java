@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates and authenticates commit receipts: {@code VERSION.KEY_ID.CONTENT}. The content is the
  * hash of the replicas' addresses in the issuer's cluster file, a lineage's summary and, since
- * 0.5.0, its site and fingerprint, under AES key wrap (RFC 3394). It is encrypted because its last
- * span can describe a batch that is not released yet. Thread-safe.
+ * 0.5.0, its site, fingerprint and time, under AES key wrap (RFC 3394). It is encrypted because its
+ * last span can describe a batch that is not released yet. Thread-safe.
  */
 public final class ReceiptKey {
   public static final int LENGTH = 32;
@@ -50,15 +50,17 @@ public final class ReceiptKey {
     }
   }
 
-  public String createReceipt(Lineage lineage) {
+  public String createReceipt(Receipt receipt) {
+    Lineage lineage = receipt.lineage();
     byte[] summary = LineageCodec.encodeLineage(lineage.createSummary());
     long siteId = lineage.hasKnownSite() ? lineage.siteId() : fileSiteId;
     byte[] content =
-        ByteBuffer.allocate(3 * Long.BYTES + summary.length)
+        ByteBuffer.allocate(4 * Long.BYTES + summary.length)
             .putLong(fileSiteId)
             .put(summary)
             .putLong(siteId)
             .putLong(lineage.fingerprint())
+            .putLong(receipt.utcTimeMs())
             .array();
     try {
       return prefix
@@ -71,11 +73,11 @@ public final class ReceiptKey {
   }
 
   /**
-   * Returns the lineage in {@code receipt}, or null if that is of another key or format version.
+   * Returns the content of {@code receipt}, or null if that is of another key or format version.
    *
    * @throws FormatException if {@code receipt} names this key but is not authentic
    */
-  public @Nullable Lineage openReceipt(String receipt) {
+  public @Nullable Receipt openReceipt(String receipt) {
     if (!receipt.startsWith(prefix)) {
       return null;
     }
@@ -88,9 +90,9 @@ public final class ReceiptKey {
       if (plaintext.hasRemaining()) {
         lineage = lineage.withFingerprint(plaintext.getLong());
       }
-      return issuerSiteId == fileSiteId || siteId == fileSiteId
-          ? lineage
-          : lineage.withSiteId(siteId);
+      return new Receipt(
+          issuerSiteId == fileSiteId || siteId == fileSiteId ? lineage : lineage.withSiteId(siteId),
+          plaintext.hasRemaining() ? plaintext.getLong() : 0);
     } catch (GeneralSecurityException | IllegalArgumentException | NegativeArraySizeException e) {
       // The JDK throws the last for content below 8 bytes.
       throw new FormatException("the receipt is damaged or not authentic; log on without it");

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -46,6 +47,9 @@ public final class WitnessFile {
   /** The fingerprints of the lineages, which 0.4.0 cannot read in {@link #FILE_NAME} either. */
   private static final String FINGERPRINTS_FILE_NAME = "fingerprints";
 
+  /** A UTF-8 line for each gateway id: the id, a space, and the name of its last firm. */
+  private static final String GATEWAYS_FILE_NAME = "gateways";
+
   private static final int COMMIT_LENGTH = 3 * Long.BYTES;
 
   private final WitnessStore store;
@@ -57,6 +61,7 @@ public final class WitnessFile {
   private byte @Nullable [] storedSites;
 
   private Map<Long, Set<String>> storedAddresses = Map.of();
+  private Map<Integer, String> storedOwners = Map.of();
   private @Nullable Disk disk;
   private boolean hasCommitFile;
   private boolean isFailing;
@@ -80,6 +85,8 @@ public final class WitnessFile {
       if (disk == null) {
         disk = diskFactory.get();
         store.addEarlierAddresses(loadAddresses(disk));
+        storedOwners = loadOwners(disk);
+        store.addEarlierGatewayOwners(storedOwners);
         storedLineages = loadLineages(disk);
         store.addEarlierLineages(storedLineages);
       }
@@ -104,6 +111,11 @@ public final class WitnessFile {
         ChecksummedFile.storeBody(disk, FILE_NAME, LineageCodec.encodeLineages(lineages));
         storedLineages = lineages;
       }
+      Map<Integer, String> owners = store.getGatewayOwners();
+      if (!owners.equals(storedOwners)) {
+        ChecksummedFile.storeBody(disk, GATEWAYS_FILE_NAME, encodeOwners(owners));
+      }
+      storedOwners = owners;
       if (hasCommitFile) {
         disk.deleteFile(COMMIT_FILE_NAME);
         hasCommitFile = false;
@@ -138,6 +150,21 @@ public final class WitnessFile {
     return LineageCodec.applyFingerprints(
         LineageCodec.applySites(lineages, ChecksummedFile.loadBody(source, SITES_FILE_NAME)),
         ChecksummedFile.loadBody(source, FINGERPRINTS_FILE_NAME));
+  }
+
+  private static byte[] encodeOwners(Map<Integer, String> ownersByGatewayId) {
+    return new TreeMap<>(ownersByGatewayId)
+        .entrySet().stream()
+            .map(it -> it.getKey() + " " + it.getValue())
+            .collect(Collectors.joining("\n"))
+            .getBytes(UTF_8);
+  }
+
+  private static Map<Integer, String> loadOwners(Disk source) {
+    String text = UTF_8.decode(ChecksummedFile.loadBody(source, GATEWAYS_FILE_NAME)).toString();
+    return text.lines()
+        .map(line -> line.split(" ", 2))
+        .collect(Collectors.toMap(fields -> Integer.valueOf(fields[0]), fields -> fields[1]));
   }
 
   private static byte[] encodeAddresses(Map<Long, Set<String>> addressesBySiteId) {

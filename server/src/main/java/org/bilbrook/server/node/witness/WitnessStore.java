@@ -26,7 +26,7 @@ public final class WitnessStore {
   private static final int MAX_UNDECIDED_COMMIT_COUNT = 3;
 
   /** A receipt that arrived after {@code commitCount} commits were recorded. */
-  private record UndecidedReceipt(Lineage lineage, long commitCount) {}
+  private record UndecidedReceipt(Lineage lineage, long utcTimeMs, long commitCount) {}
 
   /** What the last leader's lineage says about a receipt. */
   public enum ReceiptVerdict {
@@ -48,9 +48,12 @@ public final class WitnessStore {
 
   private final RetainedCommits retainedCommits = new RetainedCommits();
 
+  private final LeadershipPeriods periods = new LeadershipPeriods();
+
+  private volatile Map<Integer, String> ownersByGatewayId = Map.of();
   private @Nullable Lineage latest;
   private volatile List<Lineage> lineages = List.of();
-  private volatile Consumer<Lineage> commitListener = _ -> {};
+  private volatile Consumer<Receipt> commitListener = _ -> {};
   private int additionCount;
   private long commitCount;
 
@@ -67,6 +70,25 @@ public final class WitnessStore {
   /** Returns how many lineages were added that did not merely continue a stored one. */
   public synchronized int getAdditionCount() {
     return additionCount;
+  }
+
+  /** Returns the name of the firm that has last had each gateway id, in any epoch. */
+  public Map<Integer, String> getGatewayOwners() {
+    return ownersByGatewayId;
+  }
+
+  /** Records the gateway ids of a registry, and keeps those that it lacks. */
+  public synchronized void recordGatewayOwners(Map<Integer, String> owners) {
+    Map<Integer, String> merged = new HashMap<>(ownersByGatewayId);
+    merged.putAll(owners);
+    ownersByGatewayId = Map.copyOf(merged);
+  }
+
+  /** Adds the owners that an earlier process has stored for ids that this one has not seen. */
+  synchronized void addEarlierGatewayOwners(Map<Integer, String> earlierOwners) {
+    Map<Integer, String> laterOwners = ownersByGatewayId;
+    recordGatewayOwners(earlierOwners);
+    recordGatewayOwners(laterOwners);
   }
 
   public boolean hasEpoch(long epoch) {
@@ -118,14 +140,21 @@ public final class WitnessStore {
   }
 
   /** Sets the receiver of each newer lineage that {@link #recordCommit} gets. */
-  public void setCommitListener(Consumer<Lineage> listener) {
+  public void setCommitListener(Consumer<Receipt> listener) {
     commitListener = listener;
+  }
+
+  /** Records a leader's lineage at an unknown time. */
+  public void recordCommit(Lineage lineage) {
+    recordCommit(lineage, 0);
   }
 
   /**
    * Records a leader's lineage. An epoch that is not stored yet ends the stored ones of its site.
+   *
+   * @param utcTimeMs the present time, or 0 if that is unknown
    */
-  public void recordCommit(Lineage lineage) {
+  public void recordCommit(Lineage lineage, long utcTimeMs) {
     synchronized (this) {
       if (latest != null && latest.coversInEpoch(lineage)) {
         return;
@@ -133,21 +162,23 @@ public final class WitnessStore {
       latest = lineage;
       addLineage(lineage, lineage.getEpoch());
       commitCount++;
+      periods.recordCommit(lineage, utcTimeMs);
       retainedCommits.recordCommit(lineage);
       undecidedReceiptsByLeadershipId.values().removeIf(it -> tryDecideReceipt(it, lineage));
     }
-    commitListener.accept(lineage);
+    commitListener.accept(new Receipt(lineage, utcTimeMs));
   }
 
   /** Records an authentic receipt, whoever has sent it. */
-  public synchronized ReceiptVerdict recordReceipt(Lineage receipt) {
-    if (latest != null && tryAddContradiction(receipt, latest)) {
+  public synchronized ReceiptVerdict recordReceipt(Receipt content) {
+    Lineage receipt = content.lineage();
+    if (latest != null && tryAddContradiction(receipt, content.utcTimeMs(), latest)) {
       return ReceiptVerdict.CONTRADICTING;
     }
     retainIfCovered(receipt);
     undecidedReceiptsByLeadershipId.merge(
         receipt.lastSpan().leadershipId(),
-        new UndecidedReceipt(receipt, commitCount),
+        new UndecidedReceipt(receipt, content.utcTimeMs(), commitCount),
         (stored, added) -> receipt.getLastIndex() > stored.lineage.getLastIndex() ? added : stored);
     if (undecidedReceiptsByLeadershipId.size() > MAX_UNDECIDED_RECEIPT_COUNT) {
       undecidedReceiptsByLeadershipId.pollFirstEntry();
@@ -195,7 +226,8 @@ public final class WitnessStore {
   private boolean tryDecideReceipt(UndecidedReceipt undecided, Lineage current) {
     Lineage receipt = undecided.lineage;
     retainIfCovered(receipt);
-    if (current.coversInEpoch(receipt) || tryAddContradiction(receipt, current)) {
+    if (current.coversInEpoch(receipt)
+        || tryAddContradiction(receipt, undecided.utcTimeMs, current)) {
       return true;
     }
     if (receipt.getEpoch() != current.getEpoch()
@@ -210,14 +242,16 @@ public final class WitnessStore {
   /**
    * A receipt contradicts {@code current} if the two have diverged within one epoch, or if its
    * epoch succeeded that of {@code current} at the same site. A receipt of any other epoch proves
-   * nothing.
+   * nothing, nor does one that was issued at other addresses while this epoch had a leader.
    */
-  private boolean tryAddContradiction(Lineage receipt, Lineage current) {
+  private boolean tryAddContradiction(Lineage receipt, long utcTimeMs, Lineage current) {
     boolean isContradiction =
         receipt.getEpoch() == current.getEpoch()
             ? !current.coversLineage(receipt) && !receipt.coversLineage(current)
             : receipt.listEpochs().contains(current.getEpoch())
-                && (!receipt.hasKnownSite() || receipt.siteId() == current.siteId());
+                && (!receipt.hasKnownSite()
+                    || (receipt.siteId() == current.siteId()
+                        && !periods.wasLedAt(current, utcTimeMs)));
     if (isContradiction) {
       addLineage(receipt, hasEpoch(receipt.getEpoch()) ? receipt.getEpoch() : current.getEpoch());
     }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.bilbrook.server.node.admin.ConfigurationStore.Document;
 import org.junit.jupiter.api.Test;
@@ -90,7 +91,12 @@ class FirmRegistryTest {
   private List<Firm> rotateToken(Firm firm, String token, TokenRotation rotation) {
     var registry = new FirmRegistry(1, List.of(firm));
     return RegistryEditor.rotateTokens(
-        registry, List.of("acme"), List.of(FirmRegistry.hashToken(token)), rotation, nowMs);
+        registry,
+        List.of("acme"),
+        List.of(FirmRegistry.hashToken(token)),
+        rotation,
+        nowMs,
+        Map.of());
   }
 
   private static List<Firm> decodeFirms(byte[] content) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +64,7 @@ class ReadOnlyTokenTest {
   private static FirmRegistry rotateToken(FirmRegistry current) {
     var rotation = new TokenRotation(Duration.ZERO, true, null);
     return createRegistry(
-        RegistryEditor.rotateTokens(current, List.of("acme"), List.of("new"), rotation, 0)
+        RegistryEditor.rotateTokens(current, List.of("acme"), List.of("new"), rotation, 0, Map.of())
             .getFirst());
   }
 

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,7 @@ class RoleChangeTest {
                 List.of(name),
                 List.of(FirmRegistry.hashToken("new")),
                 new TokenRotation(Duration.ZERO, false, null, Set.of(roles)),
-                0));
+                0,
+                Map.of()));
   }
 }

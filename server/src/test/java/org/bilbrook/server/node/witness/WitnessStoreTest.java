@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -61,10 +62,24 @@ class WitnessStoreTest {
     store.recordCommit(LOST.withFingerprint(8));
     int additionCount = store.getAdditionCount();
 
-    Stream.of(7, 9, 9).map(COPIED::withFingerprint).forEach(store::recordReceipt);
+    Stream.of(7, 9, 9)
+        .map(COPIED::withFingerprint)
+        .forEach(it -> store.recordReceipt(new Receipt(it, 0)));
 
     assertEquals(additionCount + 1, store.getAdditionCount());
     assertEquals(List.of(COPIED.withFingerprint(9), LOST.withFingerprint(8)), store.listEvidence());
+  }
+
+  @Test
+  void gatewayOwnersOutlastRestartAndShorterRegistry(@TempDir Path directory) {
+    store.recordGatewayOwners(Map.of(0, "acme", 1, "beta"));
+    new WitnessFile(store, () -> FileDisk.createDirectory(directory), () -> 0).syncDisk();
+    var restarted = new WitnessStore();
+
+    restarted.recordGatewayOwners(Map.of(0, "gamma"));
+    new WitnessFile(restarted, () -> FileDisk.createDirectory(directory), () -> 0).syncDisk();
+
+    assertEquals(Map.of(0, "gamma", 1, "beta"), restarted.getGatewayOwners());
   }
 
   @Test
@@ -78,21 +93,21 @@ class WitnessStoreTest {
 
   @Test
   void receiptAheadOfNodeIsEvidenceOnlyOnceLeaderContradictsIt() {
-    assertEquals(UNDECIDED, store.recordReceipt(LOST));
+    assertEquals(UNDECIDED, store.recordReceipt(new Receipt(LOST, 0)));
     store.recordCommit(COPIED);
-    assertEquals(UNDECIDED, store.recordReceipt(LOST));
+    assertEquals(UNDECIDED, store.recordReceipt(new Receipt(LOST, 0)));
     assertEquals(List.of(COPIED), store.getLineages());
 
     store.recordCommit(ROLLED_BACK);
 
     assertEquals(List.of(ROLLED_BACK, LOST), store.getLineages());
-    assertEquals(CONTRADICTING, store.recordReceipt(LOST));
+    assertEquals(CONTRADICTING, store.recordReceipt(new Receipt(LOST, 0)));
   }
 
   @Test
   void receiptThatStaysAheadOfItsOwnLeadershipIsReported() {
     store.recordCommit(COPIED);
-    store.recordReceipt(LOST);
+    store.recordReceipt(new Receipt(LOST, 0));
     int additionCount = store.getAdditionCount();
 
     for (int index = 101; index <= 103; index++) {
@@ -165,7 +180,7 @@ class WitnessStoreTest {
     store.addEarlierLineages(List.of(COPIED, recovered));
     store.recordCommit(COPIED);
 
-    store.recordReceipt(RESTORED);
+    store.recordReceipt(new Receipt(RESTORED, 0));
 
     assertEquals(recovered, store.getLineages().getLast());
   }
@@ -180,7 +195,8 @@ class WitnessStoreTest {
     }
     store.recordCommit(lineage);
 
-    receipts.forEach(receipt -> assertEquals(CONSISTENT, store.recordReceipt(receipt)));
+    receipts.forEach(
+        receipt -> assertEquals(CONSISTENT, store.recordReceipt(new Receipt(receipt, 0))));
 
     assertEquals(List.of(lineage), store.getLineages());
   }
