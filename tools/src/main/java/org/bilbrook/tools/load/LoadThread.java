@@ -16,10 +16,10 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
   /** The network is polled after this many clients have sent, so that reads stay timely. */
   private static final int MAX_SENDS_PER_POLL = 2;
 
-  /** An idle thread blocks for 1 ms, so a longer duty cycle has delayed its clients' input. */
-  private static final long MAX_CYCLE_DURATION_NS = 1_500_000;
+  private static final long IDLE_TIMEOUT_NS = 1_000_000;
 
-  private static final long MAX_IDLE_TIMEOUT_NS = 1_000_000;
+  /** After {@link #IDLE_TIMEOUT_NS}, a longer duty cycle has delayed its clients' input. */
+  private static final long MAX_CYCLE_DURATION_NS = 1_500_000;
 
   /** Half of the default {@code slack}, by which a frame may be late. */
   private static final long MAX_LATENESS_NS = 500_000;
@@ -101,6 +101,9 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
 
     private long cycleStartNs = context.getTrueClock().nanoTime();
 
+    /** How much longer than {@link #IDLE_TIMEOUT_NS} this cycle may have blocked. */
+    private long extraTimeoutNs;
+
     DutyCycle(String name) {
       this.name = name;
     }
@@ -120,7 +123,7 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     public int doWork() {
       int workCount = context.getTimerQueue().runDueTimers();
       long nowNs = context.getTrueClock().nanoTime();
-      long cycleDurationNs = nowNs - cycleStartNs;
+      long cycleDurationNs = Math.max(0, nowNs - cycleStartNs - extraTimeoutNs);
       cycleStartNs = nowNs;
       boolean isLagging = cycleDurationNs > MAX_CYCLE_DURATION_NS;
       int sendCount = 0;
@@ -146,12 +149,15 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
       return workCount + sendCount;
     }
 
-    /** Returns the time until a client or a delayed message is due. */
-    final long computeDelayNs() {
+    /** Returns the time until a client or a delayed message is due, for which the thread blocks. */
+    final long selectTimeoutNs() {
       long nowNs = context.getTrueClock().nanoTime();
-      return Math.min(
-          Math.max(nowNs, dueTimesNs[findEarliestIndex()]) - nowNs,
-          context.getTimerQueue().getDelayNs());
+      long timeoutNs =
+          Math.min(
+              Math.max(nowNs, dueTimesNs[findEarliestIndex()]) - nowNs,
+              context.getTimerQueue().getDelayNs());
+      extraTimeoutNs = Math.max(0, timeoutNs - IDLE_TIMEOUT_NS);
+      return timeoutNs;
     }
 
     /** Any other order lets a busy thread delay some client by a whole pass over the others. */
@@ -185,7 +191,7 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
 
     @Override
     public long getIdleTimeoutNs() {
-      return Math.min(MAX_IDLE_TIMEOUT_NS, computeDelayNs());
+      return selectTimeoutNs();
     }
   }
 }
