@@ -34,7 +34,9 @@ public final class RelayTreePlanner {
   private static final double FLOW_BYTES_PER_SECOND = 25e6;
   private static final double UPLINK_BYTES_PER_SECOND = ReleaseSettings.DEFAULTS.uplinkRateBytes();
   private static final double LOOPBACK_BYTES_PER_SECOND = 1200e6;
-  private static final double WORKER_BYTES_PER_SECOND = 600e6;
+
+  /** About a third of a core, so that a worker keeps up on a host with half of its CPU time. */
+  private static final double WORKER_BYTES_PER_SECOND = 400e6;
 
   /** The leader's link also carries the replication. */
   private static final double LEADER_BYTES_PER_SECOND = 125e6;

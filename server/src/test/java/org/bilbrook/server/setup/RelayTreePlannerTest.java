@@ -30,8 +30,8 @@ class RelayTreePlannerTest {
     var planner = new RelayTreePlanner(2_000_000, 32, 1000, ParticipantLocation.LOCAL);
 
     assertEquals(78, planner.computeMinHostCount());
-    assertEquals(new Plan(2, FORWARDING), planner.planTree(77));
-    assertEquals(new Plan(4, FORWARDING), planner.planTree(41));
+    assertEquals(new Plan(3, FORWARDING), planner.planTree(77));
+    assertEquals(new Plan(6, FORWARDING), planner.planTree(41));
   }
 
   @Test
