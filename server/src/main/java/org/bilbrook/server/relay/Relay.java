@@ -38,7 +38,7 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
     var state = new RelayState(new UplinkBudget(treeNode), isWarmingUp);
     NodeConfig config = treeNode.config();
     // A forwarding edge's participants and network stack need its CPUs; see journal/edge-cost.md.
-    boolean isBlocking = treeNode.settings().edgeForwarding();
+    boolean isForwarding = treeNode.settings().edgeForwarding();
     if (treeNode.cluster().getEdgeRelays().contains(config)) {
       TreeNode fetchNode = nodeFactory.get();
       var fetcher = new BatchFetcher(fetchNode, state);
@@ -46,7 +46,7 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
       var server = new FetchServer(fetchNode, config.ports().getFirmReplayPort(0), keeper);
       starter.startThread(
           "fetch", fetchNode.network(), IdlePolicy.BLOCKING, List.of(keeper, fetcher, server));
-      var allocator = new SpoolAllocator(state);
+      var allocator = new SpoolAllocator(state, isForwarding);
       starter.startThread(
           allocator.roleName(),
           nodeFactory.get().network(),
@@ -58,7 +58,7 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
         starter.startThread(
             "relay-" + index,
             node.network(),
-            isBlocking ? IdlePolicy.BLOCKING : IdlePolicy.LOW_LATENCY,
+            isForwarding ? IdlePolicy.BLOCKING : IdlePolicy.LOW_LATENCY,
             List.of(workers.getLast()));
       }
     }
@@ -66,7 +66,7 @@ public record Relay(TreeAgent tree, List<RelayWorker> workers) {
     starter.startThread(
         tree.roleName(),
         treeNode.network(),
-        isBlocking ? IdlePolicy.BLOCKING : IdlePolicy.EVENT_DRIVEN,
+        isForwarding ? IdlePolicy.BLOCKING : IdlePolicy.EVENT_DRIVEN,
         List.of(tree));
     return new Relay(tree, List.copyOf(workers));
   }

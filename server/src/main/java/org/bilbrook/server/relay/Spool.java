@@ -49,7 +49,11 @@ final class Spool {
   final OverdueWindows overdueWindows = new OverdueWindows(this);
 
   private final long epoch;
+  private final int maxSpareCount;
+
+  /** With so many chunks in use, one spare chunk is missing, and the oldest replaces it. */
   private final long maxChunkCount;
+
   private final IntFunction<ByteBuffer> allocator;
   private final NanoClock clock;
   private final AtomicReferenceArray<@Nullable SpoolEntry> entries =
@@ -72,7 +76,8 @@ final class Spool {
     this.epoch = epoch;
     this.allocator = allocator;
     this.clock = clock;
-    maxChunkCount = capacityBytes / CHUNK_LENGTH;
+    maxSpareCount = Math.clamp(capacityBytes / CHUNK_LENGTH / 16, 1, MIN_CHUNK_COUNT);
+    maxChunkCount = capacityBytes / CHUNK_LENGTH - maxSpareCount + 1;
   }
 
   long getEpoch() {
@@ -143,10 +148,25 @@ final class Spool {
 
   /** Provides a chunk in advance if one is needed, and returns whether it did. */
   boolean prepareSpareChunk() {
-    if (spareBuffers.size() >= Math.clamp(maxChunkCount / 4, 1, MIN_CHUNK_COUNT)) {
+    if (spareBuffers.size() >= maxSpareCount) {
       return false;
     }
     addSpareChunk(maxChunkCount);
+    return true;
+  }
+
+  /**
+   * Provides one more chunk of the whole capacity, and returns whether it did. It stops once the
+   * feed has filled a chunk, because the participants may then need the CPU time.
+   */
+  boolean reserveChunk() {
+    synchronized (this) {
+      if (chunks.size() > 1
+          || chunks.size() + spareBuffers.size() >= maxChunkCount + maxSpareCount - 1) {
+        return false;
+      }
+    }
+    spareBuffers.add(new UnsafeBuffer(allocator.apply(CHUNK_LENGTH)));
     return true;
   }
 

@@ -13,9 +13,14 @@ final class SpoolAllocator implements Agent {
   private static final int PAGE_LENGTH = 4096;
 
   private final RelayState state;
+  private final boolean isReserving;
 
-  SpoolAllocator(RelayState state) {
+  /**
+   * With {@code isReserving}, it prepares all of {@code spool_bytes} before the feed needs them.
+   */
+  SpoolAllocator(RelayState state, boolean isReserving) {
     this.state = state;
+    this.isReserving = isReserving;
   }
 
   /** Returns touched memory that is never freed, and is outside the direct memory limit. */
@@ -36,7 +41,9 @@ final class SpoolAllocator implements Agent {
   @Override
   public int doWork() {
     Spool spool = state.spool;
-    return spool != null && spool.prepareSpareChunk() ? 1 : 0;
+    return spool != null && (spool.prepareSpareChunk() || (isReserving && spool.reserveChunk()))
+        ? 1
+        : 0;
   }
 
   @Override

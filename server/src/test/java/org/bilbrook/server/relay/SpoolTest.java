@@ -1,5 +1,7 @@
 package org.bilbrook.server.relay;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -17,7 +19,8 @@ class SpoolTest {
 
   private final CachedNanoClock clock = new CachedNanoClock();
   private final Spool spool =
-      new Spool(1, (long) MAX_CHUNK_COUNT * Spool.CHUNK_LENGTH, _ -> memory, clock);
+      new Spool(1, (long) MAX_CHUNK_COUNT * Spool.CHUNK_LENGTH, _ -> allocateChunk(), clock);
+  private int allocationCount;
 
   private boolean isPreparingChunks = true;
 
@@ -32,9 +35,40 @@ class SpoolTest {
 
   @Test
   void keepsBatchesUpToCapacity() {
-    putChunkSizedBatches(1, MAX_CHUNK_COUNT + 2);
+    int storedCount = MAX_CHUNK_COUNT * 15 / 16 + 1;
+    putChunkSizedBatches(1, storedCount + 2);
     assertNull(spool.getEntry(2));
     assertNotNull(spool.getEntry(3));
+  }
+
+  @Test
+  void countsSpareChunksTowardCapacity() {
+    putChunkSizedBatches(1, 2 * MAX_CHUNK_COUNT);
+    for (int count = 0; count < MAX_CHUNK_COUNT; count++) {
+      spool.prepareSpareChunk();
+    }
+    assertEquals(MAX_CHUNK_COUNT, allocationCount);
+  }
+
+  @Test
+  void allocatesNothingUnderLoadAfterReserving() {
+    for (int count = 0; count < 2 * MAX_CHUNK_COUNT; count++) {
+      spool.reserveChunk();
+    }
+    assertEquals(MAX_CHUNK_COUNT, allocationCount);
+    putChunkSizedBatches(1, 2 * MAX_CHUNK_COUNT);
+    assertEquals(MAX_CHUNK_COUNT, allocationCount);
+  }
+
+  @Test
+  void reservesNothingUnderLoad() {
+    putChunkSizedBatches(1, 2);
+    assertFalse(spool.reserveChunk());
+  }
+
+  private ByteBuffer allocateChunk() {
+    allocationCount++;
+    return memory;
   }
 
   @Test
