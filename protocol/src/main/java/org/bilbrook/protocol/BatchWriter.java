@@ -218,29 +218,27 @@ public final class BatchWriter {
     }
   }
 
+  /** Adds a source for {@link #addRecordHeaders}, which must use it, and returns its index. */
+  public int addSource(int gatewayId, int declaredBoundNs) {
+    sourceKeys[sourceCount] = packSourceKey(gatewayId, declaredBoundNs);
+    return sourceCount++;
+  }
+
   /**
-   * Like {@link #addRecordHeader}, for the first {@code count} elements of the first three arrays.
+   * Like {@link #addRecordHeader}, for the first {@code count} elements of the arrays.
    *
+   * @param indexes results of {@link #addSource}
    * @param offsetsNs the corrected times minus the base time
-   * @param declaredBoundsNs indexed by gateway id
+   * @param lengthSum the sum of {@code lengths}
    */
   public void addRecordHeaders(
-      int[] gatewayIds, int[] offsetsNs, int[] lengths, int[] declaredBoundsNs, int count) {
-    if (count == 0) {
-      return;
-    }
-    int firstIndex = addedCount;
-    System.arraycopy(offsetsNs, 0, timeOffsetsNs, firstIndex, count);
-    System.arraycopy(lengths, 0, payloadLengths, firstIndex, count);
-    int[] indexes = sourceIndexes;
-    int lengthSum = 0;
-    for (int i = 0; i < count; i++) {
-      indexes[firstIndex + i] = findOrAddSource(gatewayIds[i], declaredBoundsNs[gatewayIds[i]]);
-      lengthSum += lengths[i];
-    }
+      int[] indexes, int[] offsetsNs, int[] lengths, int count, int lengthSum) {
+    System.arraycopy(indexes, 0, sourceIndexes, addedCount, count);
+    System.arraycopy(offsetsNs, 0, timeOffsetsNs, addedCount, count);
+    System.arraycopy(lengths, 0, payloadLengths, addedCount, count);
     payloadsLength += lengthSum;
     addedCount += count;
-    if (addedCount == recordCount) {
+    if (count > 0 && addedCount == recordCount) {
       finishBatch();
     }
   }
@@ -264,7 +262,7 @@ public final class BatchWriter {
     return getFirstPayloadOffset() + payloadsLength - offset;
   }
 
-  /** Returns each record's source index, which is at most the record's own index. */
+  /** Returns each record's source index. That of an order is below the number of orders. */
   int[] getSourceIndexes() {
     return sourceIndexes;
   }
@@ -286,9 +284,13 @@ public final class BatchWriter {
     hasBufferedPayloads = false;
   }
 
+  private static long packSourceKey(int gatewayId, int declaredBoundNs) {
+    return (long) gatewayId << Integer.SIZE | Integer.toUnsignedLong(declaredBoundNs);
+  }
+
   /** A fifth of all records start a source, so a branch would be mispredicted often. */
   private int findOrAddSource(int gatewayId, int declaredBoundNs) {
-    long key = (long) gatewayId << Integer.SIZE | Integer.toUnsignedLong(declaredBoundNs);
+    long key = packSourceKey(gatewayId, declaredBoundNs);
     int hintIndex = gatewayId & (Limits.MAX_GATEWAY_COUNT - 1);
     int sourceIndex = sourceIndexesByGateway[hintIndex];
     long difference = sourceKeys[sourceIndex] ^ key;

@@ -13,6 +13,7 @@ import org.agrona.MutableDirectBuffer;
  */
 public final class PackedStamps {
   private final Varints varints = new Varints();
+  private byte[] bitmap = new byte[0];
   private long[] lastOffsetsNs = new long[0];
 
   /** The differences while encoding, and the offsets after decoding. */
@@ -29,26 +30,35 @@ public final class PackedStamps {
       long[] stampOffsetsNs,
       int orderCount) {
     resetSources(orderCount);
-    int[] sourceIndexes = batch.getSourceIndexes();
-    int limit = offset;
-    int changeCount = 0;
-    for (int first = 0; first < orderCount; first += Byte.SIZE) {
-      int changeBits = 0;
-      for (int i = first; i < Math.min(first + Byte.SIZE, orderCount); i++) {
-        long differenceNs = stampOffsetsNs[i] - lastOffsetsNs[sourceIndexes[i]];
-        lastOffsetsNs[sourceIndexes[i]] = stampOffsetsNs[i];
-        // Writing always and advancing by 0 or 1 avoids an unpredictable branch.
-        int changeBit = (int) ((differenceNs | -differenceNs) >>> 63);
-        valuesNs[changeCount] = differenceNs;
-        changeCount += changeBit;
-        changeBits |= changeBit << (i - first);
-      }
-      buffer.putByte(limit++, (byte) changeBits);
-    }
+    int changeCount = findChanges(batch.getSourceIndexes(), stampOffsetsNs, orderCount);
+    int limit = offset + computeMinLength(orderCount);
+    buffer.putBytes(offset, bitmap, 0, limit - offset);
     for (int i = 0; i < changeCount; i++) {
       limit = Varints.writeValue(buffer, limit, valuesNs[i]);
     }
     return limit;
+  }
+
+  /** Fills the bitmap and the differences, and returns the number of differences. */
+  private int findChanges(int[] sourceIndexes, long[] stampOffsetsNs, int orderCount) {
+    long[] previousOffsetsNs = lastOffsetsNs;
+    long[] differencesNs = valuesNs;
+    byte[] bytes = bitmap;
+    int changeCount = 0;
+    int recentBits = 0;
+    for (int i = 0; i < orderCount; i++) {
+      int sourceIndex = sourceIndexes[i];
+      long offsetNs = stampOffsetsNs[i];
+      long differenceNs = offsetNs - previousOffsetsNs[sourceIndex];
+      previousOffsetsNs[sourceIndex] = offsetNs;
+      // Writing always and advancing by 0 or 1 avoids an unpredictable branch.
+      int changeBit = (int) ((differenceNs | -differenceNs) >>> 63);
+      differencesNs[changeCount] = differenceNs;
+      changeCount += changeBit;
+      recentBits = recentBits >>> 1 | changeBit << 7;
+      bytes[i >>> 3] = (byte) (recentBits >>> (~i & 7));
+    }
+    return changeCount;
   }
 
   /** Returns the length of the bitmap. */
@@ -80,6 +90,7 @@ public final class PackedStamps {
     if (count > valuesNs.length) {
       valuesNs = new long[2 * count];
       lastOffsetsNs = new long[2 * count];
+      bitmap = new byte[computeMinLength(2 * count)];
     }
     Arrays.fill(lastOffsetsNs, 0, count, 0);
   }

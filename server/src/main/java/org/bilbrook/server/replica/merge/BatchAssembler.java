@@ -31,7 +31,7 @@ final class BatchAssembler {
   private final long[] slots = new long[2 * PendingTimes.MAX_SELECTED_COUNT];
 
   // By batch index.
-  private final int[] gatewayIds = new int[PendingTimes.MAX_SELECTED_COUNT];
+  private final int[] sourceIndexes = new int[PendingTimes.MAX_SELECTED_COUNT];
   private final int[] timeOffsetsNs = new int[PendingTimes.MAX_SELECTED_COUNT];
   private final long[] stampOffsetsNs = new long[PendingTimes.MAX_SELECTED_COUNT];
   private final int[] payloadOffsets = new int[Limits.MAX_BATCH_RECORD_COUNT];
@@ -40,6 +40,7 @@ final class BatchAssembler {
   // By gateway.
   private final int[] groupCounts = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] groupCursors = new int[Limits.MAX_GATEWAY_COUNT];
+  private final int[] groupSourceIndexes = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] declaredBoundsNs = new int[Limits.MAX_GATEWAY_COUNT];
 
   private final int[] groupGatewayIds = new int[Limits.MAX_GATEWAY_COUNT + 1];
@@ -47,6 +48,7 @@ final class BatchAssembler {
   private final int[] movementsNs;
   private int groupCount;
   private int orderCount;
+  private int byteCount;
 
   /** The union of the taken orders' descriptors. */
   private long descriptorBits;
@@ -63,6 +65,7 @@ final class BatchAssembler {
   /** Fills the keys and slots from {@code selection}, which {@code times} has not removed yet. */
   void takeOrders(RunSelection selection, RunBuffer runs, PendingTimes times) {
     orderCount = selection.getOrderCount();
+    byteCount = selection.getByteCount();
     descriptorBits = 0;
     countGroups(selection);
     int slot = 0;
@@ -111,8 +114,12 @@ final class BatchAssembler {
   /** Orders the taken keys, and writes their record headers. */
   void writeOrderHeaders(BatchWriter batch, PreparedModel model, long baseTimeNs, long tieSeed) {
     orderer.orderKeys(keys, orderCount, model, baseTimeNs, tieSeed);
+    for (int i = 0; i < groupCount; i++) {
+      int gatewayId = groupGatewayIds[i];
+      groupSourceIndexes[gatewayId] = batch.addSource(gatewayId, declaredBoundsNs[gatewayId]);
+    }
     assignSlots();
-    batch.addRecordHeaders(gatewayIds, timeOffsetsNs, payloadLengths, declaredBoundsNs, orderCount);
+    batch.addRecordHeaders(sourceIndexes, timeOffsetsNs, payloadLengths, orderCount, byteCount);
   }
 
   void writeMarks(BatchWriter batch, DirectBuffer records) {
@@ -199,7 +206,8 @@ final class BatchAssembler {
     long[] slotValues = slots;
     int[] cursors = groupCursors;
     int[] penalties = penaltiesNs;
-    int[] ids = gatewayIds;
+    int[] sourcesByGateway = groupSourceIndexes;
+    int[] sources = sourceIndexes;
     int[] times = timeOffsetsNs;
     int[] offsets = payloadOffsets;
     int[] lengths = payloadLengths;
@@ -209,7 +217,7 @@ final class BatchAssembler {
       int gatewayId = BatchOrderer.getGatewayId(key);
       int slot = cursors[gatewayId]++;
       long location = slotValues[2 * slot];
-      ids[index] = gatewayId;
+      sources[index] = sourcesByGateway[gatewayId];
       times[index] = (int) BatchOrderer.getKeyOffsetNs(key) - penalties[gatewayId];
       offsets[index] = (int) (location >>> Integer.SIZE);
       lengths[index] = (int) location;

@@ -53,6 +53,11 @@ final class RunSelection {
     return orderCount;
   }
 
+  /** Returns the total length of the selected orders' payloads. */
+  int getByteCount() {
+    return byteCount;
+  }
+
   /** Returns the share of a batch's capacity that the selected orders need. */
   double getLoad() {
     return Math.max(
