@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,38 @@ class BatchOrdererTest {
       assertTrue(getKeyOffsetNs(output[i]) >= lastKeysNs[getGatewayId(output[i])]);
       lastKeysNs[getGatewayId(output[i])] = getKeyOffsetNs(output[i]);
     }
+  }
+
+  /** Stored batches are recomputed, so no shortcut may change the result of the definition. */
+  @Property(tries = 400, seed = "11")
+  void equalsSortByKeyAndHashThenInsertionOfEachEntry(@ForAll long seed) {
+    long[] input = drawEntries(new SplittableRandom(seed), 3000);
+    long[] expected =
+        LongStream.of(input)
+            .boxed()
+            .sorted(
+                Comparator.comparingLong(BatchOrderer::getKeyOffsetNs)
+                    .thenComparingLong(
+                        entry ->
+                            BatchOrderer.computeTieHash(
+                                seed, BASE_TIME_NS + getKeyOffsetNs(entry), getGatewayId(entry))))
+            .mapToLong(Long::longValue)
+            .toArray();
+    for (int index = 1; index < expected.length; index++) {
+      long entry = expected[index];
+      int target = index;
+      for (; target > 0; target--) {
+        long previous = expected[target - 1];
+        int marginNs = MODEL.getMarginNs(getGatewayId(previous), getGatewayId(entry));
+        if (getKeyOffsetNs(entry) - getKeyOffsetNs(previous) >= marginNs) {
+          break;
+        }
+        expected[target] = previous;
+      }
+      expected[target] = entry;
+    }
+
+    assertArrayEquals(expected, orderEntries(input, MODEL, seed));
   }
 
   @Test
