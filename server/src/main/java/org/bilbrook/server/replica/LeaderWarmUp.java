@@ -4,11 +4,14 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.bilbrook.core.clock.ClockSettings;
-import org.bilbrook.core.clock.WorkerClocks;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.clock.PathEvidence;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.ResultBody;
+import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
 import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
@@ -31,16 +34,26 @@ final class LeaderWarmUp {
   private static final int GATEWAY_COUNT = 64;
   private static final int MAX_RUN_ORDER_COUNT = 12;
   private static final int MAX_PAYLOAD_LENGTH = 64;
+  private static final int MEAN_KNOT_DISTANCE_NS = 2000;
   private static final int SLOT_NS = 500_000;
 
   /** Even rounds start with a handover of this many slots, and odd ones with a new session. */
   private static final int HANDOVER_SLOT_COUNT = 60;
+
+  /**
+   * No duty cycle runs in a round's slots from this one on, which leaves two batches of backlog.
+   */
+  private static final int FIRST_BACKLOG_SLOT = 240;
+
+  private static final int PUBLISHER_ID = GATEWAY_COUNT - 1;
+  private static final ResultLabel RESULT_LABEL = ResultLabel.forTopic("warm-up");
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final CachedNanoClock clock = new CachedNanoClock();
   private final UnsafeBuffer payload = new UnsafeBuffer(new byte[MAX_PAYLOAD_LENGTH]);
   private final UnsafeBuffer message = new UnsafeBuffer(new byte[128 * 1024]);
   private final UnsafeBuffer records = new UnsafeBuffer(new byte[2048]);
+  private final UnsafeBuffer resultBody = new UnsafeBuffer(new byte[ResultBody.MAX_LENGTH]);
   private final FragmentWriter writer = new FragmentWriter();
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final Connection connection = new DiscardingConnection();
@@ -97,15 +110,24 @@ final class LeaderWarmUp {
     for (int slot = 0; slot < SLOTS_PER_ROUND; slot++) {
       clock.advance(SLOT_NS);
       sendFragment(slot);
-      sequencer.doWork();
+      if (slot < FIRST_BACKLOG_SLOT) {
+        sequencer.doWork();
+      }
+    }
+    while (sequencer.doWork() > 0) {
+      clock.advance(SLOT_NS);
     }
   }
 
+  /** Sends a clock of a random shape, so that the neighbour pass exchanges orders. */
   private void sendClockSummary(int gatewayId) {
+    int[] knotsNs = new int[ClockSummary.KNOT_COUNT];
+    knotsNs[0] = -MEAN_KNOT_DISTANCE_NS * (knotsNs.length / 2);
+    for (int index = 1; index < knotsNs.length; index++) {
+      knotsNs[index] = knotsNs[index - 1] + random.nextInt(1, 2 * MEAN_KNOT_DISTANCE_NS);
+    }
     byte[] summary =
-        new WorkerClocks(0, ClockSettings.DEFAULTS)
-            .createEstimator(gatewayId, 0)
-            .createSummary()
+        new ClockSummary(gatewayId, ClockStatus.HEALTHY, knotsNs, 0, 0, 0, PathEvidence.NONE)
             .encode();
     sendMessage(
         new ClockSummaryReportEncoder()
@@ -126,7 +148,7 @@ final class LeaderWarmUp {
             .isReconnect(attempt > 1 ? Flag.YES : Flag.NO)
             .cancelsOnDisconnect(Flag.NO)
             .connectTimeNs(0)
-            .isPublisher(Flag.NO)
+            .isPublisher(gatewayId == PUBLISHER_ID ? Flag.YES : Flag.NO)
             .isConditional(Flag.NO)
             .limit());
   }
@@ -141,7 +163,7 @@ final class LeaderWarmUp {
       } else if (slot == HANDOVER_SLOT_COUNT) {
         writer.addHandoverEnd();
       } else {
-        nextSequences[gatewayId] += completeRun();
+        nextSequences[gatewayId] += gatewayId == PUBLISHER_ID ? completeResults() : completeRun();
       }
     }
     sendMessage(writer.finishFragment(++fragmentNumber, clock.nanoTime()));
@@ -163,6 +185,21 @@ final class LeaderWarmUp {
     }
     long baseTimeNs = clock.nanoTime() - SLOT_NS;
     writer.addOrders(count, baseTimeNs, 0, random.nextInt(SLOT_NS), SLOT_NS, records, 0, length);
+    return count;
+  }
+
+  /** Returns the number of results in the run. */
+  private int completeResults() {
+    int count = 1 + random.nextInt(MAX_RUN_ORDER_COUNT);
+    int length = 0;
+    for (int i = 0; i < count; i++) {
+      int bodyLength =
+          RESULT_LABEL.writeBody(resultBody, payload, 0, random.nextInt(MAX_PAYLOAD_LENGTH));
+      length +=
+          OrderRecord.writeRecord(
+              records, length, 0, RESULT_LABEL.getFlags(), resultBody, 0, bodyLength);
+    }
+    writer.addResults(count, records, 0, length);
     return count;
   }
 
