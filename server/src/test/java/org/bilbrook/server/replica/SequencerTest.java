@@ -274,6 +274,19 @@ class SequencerTest {
     assertEquals(CloseReason.EVICTED, first.closeReasonsBySession.get(1L));
   }
 
+  /** The result would be sequenced first, and its gateway's outcomes would lose their order. */
+  @Test
+  void resultBehindQueuedOrderClosesSession() {
+    OrderId orderId = first.addOrder(0, timeNs + 5000);
+    first.addResult(0);
+    first.closeThrough(timeNs);
+    fixture.runMilliseconds(10);
+    fixture.closeAllSlots();
+
+    assertEquals(List.of(orderId), fixture.readOrderIds());
+    assertEquals(CloseReason.EVICTED, first.closeReasonsBySession.get(1L));
+  }
+
   @Test
   void splitsEqualTimesOverBatchesWithinLimits() {
     for (int i = 0; i < 5; i++) {

@@ -15,7 +15,6 @@ import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.OrderRecord;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.protocol.StreamSection;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RunKind;
 import org.bilbrook.server.replica.state.ControlWriter;
@@ -39,13 +38,7 @@ public final class OrderMerger {
   }
 
   private static final byte[] NO_MODEL = new byte[0];
-  private static final int MAX_RESULT_COUNT = 4096;
   private static final int MAX_SESSION_END_COUNT = 256;
-  private static final int MAX_RESULT_BYTES = 192 * 1024;
-
-  /** At least what a label adds to a result in the batch. */
-  private static final int LABEL_LENGTH = 1 + StreamSection.COMMITMENT_LENGTH;
-
   private static final int MAX_TRAILING_REFUSAL_BYTES = 128 * 1024;
   private static final int MAX_BACKLOG_ORDER_COUNT = PendingTimes.MAX_SELECTED_COUNT;
   private static final int MAX_BACKLOG_RUN_COUNT = 16 * 1024;
@@ -61,16 +54,15 @@ public final class OrderMerger {
   private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final SequenceRule[] sequenceRules = new SequenceRule[Limits.MAX_GATEWAY_COUNT];
   private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
-  private final IntArrayQueue resultGatewayIds = new IntArrayQueue(-1);
   private final IntArrayQueue endedGatewayIds = new IntArrayQueue(-1);
   private final BitSet unloggedConfirmationGatewayIds = new BitSet();
   private final RunBuffer runs = new RunBuffer();
-  private final ResultReader results = new ResultReader(queues, runs);
   private final RunScanner scanner = new RunScanner();
   private final BatchAssembler assembler = new BatchAssembler(penaltiesNs, movementsNs);
   private final BatchWriter batch = new BatchWriter();
   private final ResultLabeler labeler;
   private final PendingTimes times;
+  private final PendingResults results;
   private final ExpandableArrayBuffer events = new ExpandableArrayBuffer();
   private EventSource eventSource = (_, _, _, _) -> 0;
   private PreparedModel model;
@@ -95,6 +87,7 @@ public final class OrderMerger {
       RandomGenerator seedSource,
       ResultLabeler labeler) {
     this.labeler = labeler;
+    results = new PendingResults(runs, labeler);
     this.times = new PendingTimes(horizonNs, runs, seedSource);
     // Created together, so that they are neighbours in memory.
     Arrays.setAll(queues, id -> new GatewayQueue(id, committedGatewaySequences.applyAsLong(id)));
@@ -151,7 +144,7 @@ public final class OrderMerger {
   }
 
   public boolean hasResults() {
-    return !resultGatewayIds.isEmpty();
+    return !results.isEmpty();
   }
 
   /**
@@ -177,12 +170,7 @@ public final class OrderMerger {
       return;
     }
     times.removeGateway(gatewayId);
-    for (int i = resultGatewayIds.size(); i > 0; i--) {
-      int resultGatewayId = resultGatewayIds.pollInt();
-      if (resultGatewayId != gatewayId) {
-        resultGatewayIds.addInt(resultGatewayId);
-      }
-    }
+    results.removeGateway(gatewayId);
     queues[gatewayId].clear();
   }
 
@@ -347,10 +335,10 @@ public final class OrderMerger {
       long batchNumber,
       long firstSequence) {
     takeOrders(times.selectKeys(closedThroughNs - model.getMaxEarlyShiftNs()));
-    int resultCount = countFittingResults();
+    int resultCount = takeResults();
     recordCount = orderCount + resultCount;
     sessionEndCount = endedGatewayIds.size();
-    labelResults(resultCount, firstSequence + orderCount, batchNumber);
+    results.labelResults(batch, firstSequence + orderCount, batchNumber);
     long baseTimeNs = times.getBaseTimeNs();
     boolean hasRecords = recordCount + sessionEndCount > 0;
     int eventsLength =
@@ -386,7 +374,7 @@ public final class OrderMerger {
     if (hasMarks) {
       assembler.writeMarks(batch, runs.getRecords());
     }
-    writeResultHeaders(baseTimeNs);
+    results.writeHeaders(batch, assembler, orderCount, baseTimeNs);
     while (!endedGatewayIds.isEmpty()) {
       batch.addSessionEnd(endedGatewayIds.pollInt());
     }
@@ -453,50 +441,15 @@ public final class OrderMerger {
     }
   }
 
-  /** A result's payload in the batch omits the part of its body that the labeler has hidden. */
-  private void writeResultHeaders(long baseTimeNs) {
-    results.startPass();
-    for (int index = orderCount; index < recordCount; index++) {
-      int gatewayId = resultGatewayIds.pollInt();
-      int offset = results.takeOffset(gatewayId);
-      int hiddenLength = labeler.getHiddenLength(index - orderCount);
-      int length = OrderRecord.getPayloadLength(runs.getRecords(), offset) - hiddenLength;
-      assembler.setResultPayload(index, offset + OrderRecord.HEADER_LENGTH + hiddenLength, length);
-      batch.addRecordHeader(gatewayId, baseTimeNs, 0, length);
-      listQueue(queues[gatewayId]);
-    }
-  }
-
-  private int countFittingResults() {
-    int resultCount = 0;
-    int byteCount = 0;
-    results.startPass();
-    for (var iterator = resultGatewayIds.iterator(); iterator.hasNext(); resultCount++) {
-      int offset = results.readOffset(iterator.nextValue());
-      byteCount += OrderRecord.getPayloadLength(runs.getRecords(), offset);
-      byteCount += OrderRecord.getFlags(runs.getRecords(), offset) == 0 ? 0 : LABEL_LENGTH;
-      if (resultCount + endedGatewayIds.size() == MAX_RESULT_COUNT
-          || byteCount > MAX_RESULT_BYTES) {
-        break;
-      }
+  private int takeResults() {
+    int resultCount = results.takeResults(endedGatewayIds.size());
+    for (int index = 0; index < resultCount; index++) {
+      GatewayQueue queue = queues[results.getGatewayId(index)];
+      queue.queuedResultCount--;
+      queue.addTakenRecords(1);
+      listQueue(queue);
     }
     return resultCount;
-  }
-
-  private void labelResults(int resultCount, long firstSequence, long batchNumber) {
-    labeler.startBatch();
-    results.startPass();
-    var iterator = resultGatewayIds.iterator();
-    for (int index = 0; index < resultCount; index++) {
-      int gatewayId = iterator.nextValue();
-      labeler.addResult(
-          runs.getRecords(),
-          results.readOffset(gatewayId),
-          gatewayId,
-          firstSequence + index,
-          batchNumber);
-    }
-    labeler.writeSection(batch);
   }
 
   /** Queues the scanned results, divided into runs at those that are refused. */
@@ -517,9 +470,7 @@ public final class OrderMerger {
       } else {
         Run run = runs.addRun(queue.getGatewayId(), null, count);
         runs.addRecords(run, 0, buffer, firstOffset, offset - firstOffset);
-        for (int i = 0; i < count; i++) {
-          resultGatewayIds.addInt(run.gatewayId);
-        }
+        results.addRun(run);
         queue.queuedResultCount += count;
         appendRun(queue, run, progress, fragmentNumber);
       }
