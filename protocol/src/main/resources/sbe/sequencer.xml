@@ -24,7 +24,7 @@
       <validValue name="REPLACED" description="Another client instance logged on; do not retry">0</validValue>
       <validValue name="STALE" description="The same client instance made a later attempt">1</validValue>
       <validValue name="EVICTED" description="The source was evicted; the client logs on again">2</validValue>
-      <validValue name="EXCLUDED" description="The source is slow; the client logs on elsewhere">3</validValue>
+      <validValue name="EXCLUDED" description="The source is slow, or too many logons wait for the log; the client logs on elsewhere">3</validValue>
       <validValue name="OCCUPIED" description="The logon is conditional, and another client is live">4</validValue>
     </enum>
     <enum name="Flag" encodingType="uint8">

@@ -483,7 +483,9 @@ final class SessionTable {
       }
       case EXCLUDED ->
           detachSession(
-              session, DisconnectCode.UNAVAILABLE, "the ingress is slower than the others");
+              session,
+              DisconnectCode.UNAVAILABLE,
+              "the ingress is slower than the others, or too many logons wait for the log");
       case STALE -> {
         // The normal end of a move, so it is neither logged nor counted as an error.
         String cause = "the client logged on again";

@@ -97,7 +97,9 @@ class SlowIngressTest {
 
     assertEquals(0, modified.nextGatewaySequence);
     assertEquals(DisconnectCode.UNAVAILABLE, modified.disconnectCode);
-    assertEquals("the ingress is slower than the others", modified.disconnectReason);
+    assertEquals(
+        "the ingress is slower than the others, or too many logons wait for the log",
+        modified.disconnectReason);
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.server.replica.merge.ModelUpdater;
 import org.bilbrook.server.replica.merge.OrderMerger;
@@ -19,6 +20,9 @@ final class LogonProcessor {
   /** A source that sends a fragment this long after a gateway's departure has not failed. */
   private static final long LIVENESS_MARGIN_NS = 5_000_000;
 
+  /** Clients repeat their logons for as long as no entry is released, and each gets a reply. */
+  private static final int MAX_WAITING_REPLY_COUNT = 4 * Limits.MAX_GATEWAY_COUNT;
+
   private final SequencedMap<Integer, LogonRequest> deferredLogonsByGateway = new LinkedHashMap<>();
   private final Int2ObjectHashMap<OrderAllowance> allowancesByGateway = new Int2ObjectHashMap<>();
   private final LeaderSessions sessions;
@@ -29,6 +33,7 @@ final class LogonProcessor {
   private final ModelUpdater models;
   private final Consumer<Runnable> releaseActions;
   private final long evictionTimeoutNs;
+  private int waitingReplyCount;
 
   LogonProcessor(
       LeaderSessions sessions,
@@ -71,6 +76,12 @@ final class LogonProcessor {
     }
     int gatewayId = request.gatewayId();
     Session previous = sessions.getSession(gatewayId);
+    if (waitingReplyCount >= MAX_WAITING_REPLY_COUNT
+        && request.sessionId() != previous.sessionId()) {
+      // This reply depends on no entry. The client tries again.
+      request.link().sendSessionClosed(gatewayId, request.sessionId(), CloseReason.EXCLUDED);
+      return;
+    }
     boolean isSameInstance = previous.clientInstanceId() == request.clientInstanceId();
     if (isSameInstance ? request.attempt() < previous.attempt() : request.isReconnect()) {
       rejectLogon(request, isSameInstance ? CloseReason.STALE : CloseReason.REPLACED);
@@ -186,7 +197,7 @@ final class LogonProcessor {
                     canSkip,
                     allowancesByGateway.getOrDefault(gatewayId, OrderAllowance.NONE),
                     models.getEncodedSummary(gatewayId));
-    releaseActions.accept(() -> dispatcher.rewindGateway(gatewayId, reply));
+    scheduleReply(() -> dispatcher.rewindGateway(gatewayId, reply));
   }
 
   private static Session createSession(
@@ -276,7 +287,16 @@ final class LogonProcessor {
   }
 
   private void rejectLogon(LogonRequest request, CloseReason reason) {
-    releaseActions.accept(
+    scheduleReply(
         () -> request.link().sendSessionClosed(request.gatewayId(), request.sessionId(), reason));
+  }
+
+  private void scheduleReply(Runnable reply) {
+    waitingReplyCount++;
+    releaseActions.accept(
+        () -> {
+          waitingReplyCount--;
+          reply.run();
+        });
   }
 }
