@@ -1,10 +1,11 @@
 package org.bilbrook.server.ingress;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.FragmentWriter;
 import org.bilbrook.protocol.sbe.sequencer.ClockSummaryReportEncoder;
@@ -23,12 +24,19 @@ final class FragmentQueue implements Backlog {
   private static final int SEAL_LENGTH = FragmentWriter.MAX_FRAGMENT_LENGTH / 8;
 
   private static final int MAX_QUEUED_BYTES = 512 * 1024;
+
+  /** A report's message, its array's header and the reference to it. */
+  private static final int REPORT_MEMORY_LENGTH = ClockSummary.ENCODED_LENGTH + 64;
+
   private static final int MAX_FREE_COUNT = 128;
   private static final int MAX_CAPACITY_RATIO = 16;
 
   private static final class Fragment {
     final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(INITIAL_CAPACITY);
-    final List<ClockSummary> summaries = new ArrayList<>();
+
+    /** The encoded clock summaries, which take less memory than their objects. */
+    List<byte[]> reports = List.of();
+
     long number;
     long sealTimeNs;
     int length;
@@ -40,7 +48,7 @@ final class FragmentQueue implements Backlog {
     }
 
     long getRetainedBytes() {
-      return buffer.capacity() + (long) summaries.size() * ClockSummary.ENCODED_LENGTH;
+      return buffer.capacity() + (long) reports.size() * REPORT_MEMORY_LENGTH;
     }
   }
 
@@ -50,6 +58,7 @@ final class FragmentQueue implements Backlog {
   private final ArrayDeque<Fragment> free = new ArrayDeque<>();
   private final Int2ObjectHashMap<ClockSummary> openSummariesByGateway = new Int2ObjectHashMap<>();
   private final ExpandableArrayBuffer report = new ExpandableArrayBuffer();
+  private final UnsafeBuffer sentReport = new UnsafeBuffer();
   private final ClockSummaryReportEncoder reportEncoder = new ClockSummaryReportEncoder();
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private Fragment open = new Fragment();
@@ -140,7 +149,7 @@ final class FragmentQueue implements Backlog {
       sealFragment(closedThroughNs, nowNs);
     } else if (unsent.isEmpty() && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
       moveOpenSummaries();
-      sendSummaries(connection, open.summaries);
+      sendSummaries(connection, open.reports);
       connection.send(open.buffer, 0, writer.finishFragment(nextNumber++, closedThroughNs));
     }
   }
@@ -157,7 +166,7 @@ final class FragmentQueue implements Backlog {
     int sentCount = 0;
     while (!unsent.isEmpty() && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
       Fragment fragment = unsent.getFirst();
-      sendSummaries(connection, fragment.summaries);
+      sendSummaries(connection, fragment.reports);
       if (!connection.send(fragment.buffer, 0, fragment.length)) {
         break;
       }
@@ -198,6 +207,7 @@ final class FragmentQueue implements Backlog {
       unresolvedResultLength -= fragment.resultLength;
       resolvedResultLength += fragment.resultLength;
       fragment.resultLength = 0;
+      fragment.reports = List.of();
       if (free.size() < MAX_FREE_COUNT && !fragment.isOversized()) {
         free.addLast(fragment);
       }
@@ -219,22 +229,26 @@ final class FragmentQueue implements Backlog {
   }
 
   private void moveOpenSummaries() {
-    open.summaries.clear();
+    open.reports = List.of();
     if (!openSummariesByGateway.isEmpty()) {
-      open.summaries.addAll(openSummariesByGateway.values());
+      open.reports = openSummariesByGateway.values().stream().map(this::encodeReport).toList();
       openSummariesByGateway.clear();
     }
   }
 
-  private void sendSummaries(Connection connection, List<ClockSummary> summaries) {
-    for (int index = 0; index < summaries.size(); index++) {
-      ClockSummary summary = summaries.get(index);
-      byte[] bytes = summary.encode();
-      reportEncoder
-          .wrapAndApplyHeader(report, 0, headerEncoder)
-          .gatewayId(summary.gatewayId())
-          .putSummary(bytes, 0, bytes.length);
-      connection.send(report, 0, reportEncoder.limit());
+  private byte[] encodeReport(ClockSummary summary) {
+    byte[] bytes = summary.encode();
+    reportEncoder
+        .wrapAndApplyHeader(report, 0, headerEncoder)
+        .gatewayId(summary.gatewayId())
+        .putSummary(bytes, 0, bytes.length);
+    return Arrays.copyOf(report.byteArray(), reportEncoder.limit());
+  }
+
+  private void sendSummaries(Connection connection, List<byte[]> reports) {
+    for (int index = 0; index < reports.size(); index++) {
+      sentReport.wrap(reports.get(index));
+      connection.send(sentReport, 0, sentReport.capacity());
     }
   }
 }
