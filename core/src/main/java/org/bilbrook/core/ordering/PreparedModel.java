@@ -36,10 +36,10 @@ public final class PreparedModel {
   private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] movementBoundsNs;
 
-  /** At {@code later * entryCount + earlier}: the key gap below which the later key goes first. */
-  private final int[] marginsNs;
-
-  /** The margins rounded up to units of 8 ns, in a table that fits the processor's cache. */
+  /**
+   * At {@code later * entryCount + earlier}: the margin rounded up to units of 8 ns, in a table
+   * that fits the processor's cache.
+   */
   private final byte[] coarseMargins;
 
   // By gateway, its largest margin as the earlier and as the later of a pair, and at least 1.
@@ -68,10 +68,9 @@ public final class PreparedModel {
     medianTable =
         previousTable.deriveTable(
             entries.stream().map(entry -> new Shape(entry.copyKnotsNs())).toArray(Shape[]::new));
-    marginsNs = new int[entryCount * entryCount];
     locationsNs = entries.stream().mapToInt(e -> e.getKnotNs(Shape.MEDIAN_INDEX)).toArray();
-    int[] boundsNs = fillMargins();
-    coarseMargins = new byte[marginsNs.length];
+    int[] boundsNs = computeMovementBounds();
+    coarseMargins = new byte[entryCount * entryCount];
     maxEarlierMarginsNs = new int[Limits.MAX_GATEWAY_COUNT];
     maxLaterMarginsNs = new int[Limits.MAX_GATEWAY_COUNT];
     fillMarginLimits();
@@ -87,7 +86,6 @@ public final class PreparedModel {
     entryCount = source.entryCount;
     indexByGateway = source.indexByGateway;
     movementBoundsNs = source.movementBoundsNs;
-    marginsNs = source.marginsNs;
     coarseMargins = source.coarseMargins;
     maxEarlierMarginsNs = source.maxEarlierMarginsNs;
     maxLaterMarginsNs = source.maxLaterMarginsNs;
@@ -164,7 +162,18 @@ public final class PreparedModel {
 
   /** Returns the key gap below which the later key is the likelier first; may be negative. */
   int getMarginNs(int earlierGatewayId, int laterGatewayId) {
-    return marginsNs[getPairIndex(earlierGatewayId, laterGatewayId)];
+    return computeMarginNs(indexByGateway[earlierGatewayId], indexByGateway[laterGatewayId]);
+  }
+
+  /** Takes entry indexes. A table of these margins would need 64 MiB for 4,096 gateways. */
+  private int computeMarginNs(int earlier, int later) {
+    return (int) Math.ceil(computeMedianNs(earlier, later) - MARGIN_TOLERANCE_NS);
+  }
+
+  private double computeMedianNs(int earlier, int later) {
+    return (double) medianTable.getMedianNs(later, earlier)
+        + locationsNs[later]
+        - locationsNs[earlier];
   }
 
   /** Returns an upper limit on {@link #getMarginNs}, without a branch and at a lower cost. */
@@ -206,7 +215,7 @@ public final class PreparedModel {
       for (int earlier = 0; earlier < entryCount; earlier++) {
         Shape earlierShape = medianTable.getShape(earlier);
         // The worst case is an exact tie, and the margin bounds its probability.
-        if (marginsNs[later * entryCount + earlier] + 1.0
+        if (computeMarginNs(earlier, later) + 1.0
             > (maxProbability - 0.5) * laterShape.getMinDifferenceSlopeNs(earlierShape)) {
           double probability =
               earlierShape.getDifferenceProbability(
@@ -228,7 +237,7 @@ public final class PreparedModel {
     int[] laterMaximaNs = new int[entryCount];
     for (int later = 0; later < entryCount; later++) {
       for (int earlier = 0; earlier < entryCount; earlier++) {
-        int marginNs = Math.max(0, marginsNs[later * entryCount + earlier]);
+        int marginNs = Math.max(0, computeMarginNs(earlier, later));
         int units = ((marginNs - 1) >> COARSE_MARGIN_SHIFT) + 1;
         coarseMargins[later * entryCount + earlier] =
             (byte) Math.min(UNLIMITED_COARSE_MARGIN, units);
@@ -253,22 +262,17 @@ public final class PreparedModel {
   }
 
   /**
-   * Fills {@link #marginsNs} and returns each entry's movement bound. A pair's margin is divided in
-   * proportion to the two deviations, so that one wide clock does not loosen precise clocks'
-   * bounds.
+   * Returns each entry's movement bound. A pair's margin is divided in proportion to the two
+   * deviations, so that one wide clock does not loosen precise clocks' bounds.
    */
-  private int[] fillMargins() {
+  private int[] computeMovementBounds() {
     double[] deviationsNs = new double[entryCount];
     Arrays.setAll(deviationsNs, index -> medianTable.getShape(index).getDeviationNs());
     int[] boundsNs = new int[entryCount];
     for (int later = 0; later < entryCount; later++) {
       double maxMarginRatio = 0;
       for (int earlier = 0; earlier < entryCount; earlier++) {
-        double medianNs =
-            (double) medianTable.getMedianNs(later, earlier)
-                + locationsNs[later]
-                - locationsNs[earlier];
-        marginsNs[later * entryCount + earlier] = (int) Math.ceil(medianNs - MARGIN_TOLERANCE_NS);
+        double medianNs = computeMedianNs(earlier, later);
         double marginNs = Math.ceil(Math.abs(medianNs) - MARGIN_TOLERANCE_NS);
         double deviationSumNs = deviationsNs[later] + deviationsNs[earlier];
         if (marginNs > maxMarginRatio * deviationSumNs) {

@@ -1,7 +1,10 @@
 package org.bilbrook.log.consensus;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.bilbrook.log.history.RetentionReport;
 import org.bilbrook.log.storage.ConfigurationCodec;
@@ -182,7 +185,7 @@ final class MessageWriter {
 
   void sendInstallSnapshot(StripedSender stream, long term, byte[] content) {
     installSnapshot.wrapAndApplyHeader(buffer, 0, header).term(term);
-    sendRequest(stream, installSnapshot.putContent(content, 0, content.length));
+    sendWithContent(stream, installSnapshot, content);
   }
 
   void sendTimeoutNow(@Nullable StripedSender stream, long term) {
@@ -223,7 +226,7 @@ final class MessageWriter {
 
   void sendForwardedSnapshot(StripedSender stream, ForwardOffer offer, byte[] content) {
     encodeOffer(forwardedSnapshot.wrapAndApplyHeader(buffer, 0, header).offer(), offer);
-    sendRequest(stream, forwardedSnapshot.putContent(content, 0, content.length));
+    sendWithContent(stream, forwardedSnapshot, content);
   }
 
   void sendMarkerRequest(@Nullable StripedSender stream, long requestId) {
@@ -249,6 +252,14 @@ final class MessageWriter {
     if (stream != null) {
       stream.sendMessage(buffer, 0, buffer, 0, message.limit());
     }
+  }
+
+  /** Sends {@code content} as the last field of {@code message}, without growing the buffer. */
+  private void sendWithContent(
+      StripedSender stream, MessageEncoderFlyweight message, byte[] content) {
+    buffer.putInt(message.limit(), content.length, LITTLE_ENDIAN);
+    stream.sendMessage(
+        buffer, message.limit() + Integer.BYTES, new UnsafeBuffer(content), 0, content.length);
   }
 
   private void sendReply(@Nullable Connection connection, MessageEncoderFlyweight message) {

@@ -17,6 +17,9 @@ import org.bilbrook.transport.ConnectionHandler;
  * Reassembles the messages of a {@link StripedSender} in order, and reports each flow's progress.
  */
 final class StripedReceiver {
+  /** Only a snapshot needs a larger buffer. */
+  private static final int MAX_REUSED_CAPACITY = 16 << 20;
+
   /** A fragment that arrived before its predecessor. */
   private static final class EarlyFragment {
     final ExpandableArrayBuffer content = new ExpandableArrayBuffer();
@@ -33,10 +36,10 @@ final class StripedReceiver {
   private final Long2ObjectHashMap<EarlyFragment> earlyFragmentByOffset =
       new Long2ObjectHashMap<>();
   private final ArrayDeque<EarlyFragment> freeFragments = new ArrayDeque<>();
-  private final ExpandableArrayBuffer message = new ExpandableArrayBuffer();
   private final ExpandableArrayBuffer output = new ExpandableArrayBuffer();
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final FlowReportEncoder report = new FlowReportEncoder();
+  private ExpandableArrayBuffer message = new ExpandableArrayBuffer();
   private int messageLength;
   private long receivedOffset;
   private long reportedOffset;
@@ -128,6 +131,9 @@ final class StripedReceiver {
     if (remainingLength == 0) {
       handler.onMessage(firstFlow, message, 0, messageLength, receiveTimeNs);
       messageLength = 0;
+      if (message.capacity() > MAX_REUSED_CAPACITY) {
+        message = new ExpandableArrayBuffer();
+      }
     }
   }
 }

@@ -133,8 +133,7 @@ public final class LogFiles {
 
   /** Completes the checksum of a buffer from {@link #allocateContent}. */
   static byte[] finishContent(ByteBuffer content) {
-    byte[] bytes = new byte[content.capacity()];
-    content.get(0, bytes);
+    byte[] bytes = content.array();
     ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(computeChecksum(bytes));
     return bytes;
   }

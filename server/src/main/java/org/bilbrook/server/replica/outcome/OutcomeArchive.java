@@ -22,7 +22,7 @@ final class OutcomeArchive {
     int gatewayId = OutcomeBlocks.getGatewayId(blocks, offset);
     OutcomeQueue queue = queues[gatewayId];
     if (queue == null) {
-      queue = new OutcomeQueue();
+      queue = OutcomeQueue.createCompact();
       queues[gatewayId] = queue;
     }
     trimQueue(queue);

@@ -15,7 +15,20 @@ public final class OutcomeQueue {
     void acceptBlock(byte[] blocks, int offset, long gateBatchNumber);
   }
 
-  private final PositionedByteQueue bytes = new PositionedByteQueue();
+  private final PositionedByteQueue bytes;
+
+  public OutcomeQueue() {
+    this(new PositionedByteQueue());
+  }
+
+  private OutcomeQueue(PositionedByteQueue bytes) {
+    this.bytes = bytes;
+  }
+
+  /** Returns a queue for one gateway, whose memory stays close to what the quota counts. */
+  public static OutcomeQueue createCompact() {
+    return new OutcomeQueue(new PositionedByteQueue(true));
+  }
 
   public int getLength() {
     return bytes.getLength();

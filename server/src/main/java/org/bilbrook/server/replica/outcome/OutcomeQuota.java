@@ -15,7 +15,9 @@ public final class OutcomeQuota {
   // A firm's quota is a quarter of the free part of the total, which is 8 MiB if it is alone.
   private static final long TOTAL_LENGTH = 40 << 20;
   private static final int FREE_LENGTH_DIVISOR = 4;
-  private static final long MIN_FIRM_LENGTH = 32 * 1024;
+
+  /** The least quota, unless so many gateways are registered that theirs would exceed the total. */
+  private static final long MAX_FLOOR_LENGTH = 32 * 1024;
 
   /** A confirmation that releases less is not worth its own record. */
   private static final long MIN_RELEASED_LENGTH = 1024;
@@ -36,6 +38,7 @@ public final class OutcomeQuota {
 
   private long[] firmLengths = new long[0];
   private long totalLength;
+  private long floorLength = MAX_FLOOR_LENGTH;
 
   public OutcomeQuota() {
     applyRegistry(FirmRegistry.NOT_LOADED);
@@ -45,12 +48,15 @@ public final class OutcomeQuota {
   void applyRegistry(FirmRegistry registry) {
     Arrays.setAll(firmIndexes, gatewayId -> gatewayId);
     int firmCount = firmIndexes.length;
+    int gatewayCount = 0;
     for (Firm firm : registry.getFirms()) {
+      gatewayCount += firm.gatewayIds().size();
       for (int gatewayId : firm.gatewayIds()) {
         firmIndexes[gatewayId] = firmCount;
       }
       firmCount++;
     }
+    floorLength = Math.min(MAX_FLOOR_LENGTH, TOTAL_LENGTH / Math.max(1, gatewayCount));
     firmLengths = new long[firmCount];
     for (int gatewayId = 0; gatewayId < lengths.length; gatewayId++) {
       firmLengths[firmIndexes[gatewayId]] += lengths[gatewayId];
@@ -105,11 +111,11 @@ public final class OutcomeQuota {
    */
   public boolean mustEvictOutcomes(int gatewayId, long unconfirmedCount) {
     return unconfirmedCount > Limits.LIMITED_UNCONFIRMED_ORDER_COUNT
-        && lengths[gatewayId] > MIN_FIRM_LENGTH
+        && lengths[gatewayId] > floorLength
         && firmLengths[firmIndexes[gatewayId]] > 2 * computeQuotaLength();
   }
 
   private long computeQuotaLength() {
-    return Math.max(MIN_FIRM_LENGTH, (TOTAL_LENGTH - totalLength) / FREE_LENGTH_DIVISOR);
+    return Math.max(floorLength, (TOTAL_LENGTH - totalLength) / FREE_LENGTH_DIVISOR);
   }
 }

@@ -13,10 +13,25 @@ public final class PositionedByteQueue {
   /** Compacting at this multiple of the content keeps both copying and the pages in use low. */
   private static final int COMPACTION_FACTOR = 4;
 
+  /** A compact queue keeps only this share of its content free, plus a fixed length. */
+  private static final int COMPACT_SPARE_DIVISOR = 8;
+
+  private static final int COMPACT_SPARE_LENGTH = 1024;
+
+  private final boolean isCompact;
   private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[MIN_CAPACITY]);
   private long basePosition;
   private long headPosition;
   private long tailPosition;
+
+  public PositionedByteQueue() {
+    this(false);
+  }
+
+  /** With {@code isCompact} it grows to 1.27 times its content, not 2.5, and copies more often. */
+  PositionedByteQueue(boolean isCompact) {
+    this.isCompact = isCompact;
+  }
 
   public DirectBuffer getBuffer() {
     return buffer;
@@ -80,22 +95,33 @@ public final class PositionedByteQueue {
     }
   }
 
-  /** Frees the buffer's excess once the content has shrunk far below its capacity. */
+  /** Frees the buffer's excess once the content needs less than half of it. */
   void shrinkBuffer() {
-    int capacity = Math.max(MIN_CAPACITY, 2 * getLength());
-    if (buffer.capacity() > COMPACTION_FACTOR * capacity) {
+    int capacity = Math.max(MIN_CAPACITY, computeGrownCapacity(getLength()));
+    if (buffer.capacity() > 2L * capacity + COMPACT_SPARE_LENGTH) {
       moveContent(new byte[capacity]);
     }
   }
 
   private void ensureSpace(int length) {
     if (getOffset(tailPosition) + length > buffer.capacity()) {
-      int requiredCapacity = 2 * (getLength() + length);
+      int contentLength = getLength() + length;
       moveContent(
-          requiredCapacity <= buffer.capacity()
+          contentLength + computeSpareLength(contentLength) <= buffer.capacity()
               ? buffer.byteArray()
-              : new byte[requiredCapacity + requiredCapacity / 4]);
+              : new byte[computeGrownCapacity(contentLength)]);
     }
+  }
+
+  private int computeSpareLength(int contentLength) {
+    return isCompact
+        ? Math.min(contentLength, contentLength / COMPACT_SPARE_DIVISOR + COMPACT_SPARE_LENGTH)
+        : contentLength;
+  }
+
+  private int computeGrownCapacity(int contentLength) {
+    int capacity = contentLength + computeSpareLength(contentLength);
+    return capacity + capacity / (isCompact ? COMPACT_SPARE_DIVISOR : 4);
   }
 
   private void moveContent(byte[] target) {

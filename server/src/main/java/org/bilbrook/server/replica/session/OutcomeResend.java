@@ -10,8 +10,11 @@ import org.bilbrook.server.replica.outcome.OutcomeQueue;
 final class OutcomeResend {
   private static final int IMMEDIATE_LENGTH = 256 * 1024;
 
+  /** The starts of thousands of gateways together would exceed the link's limit, and close it. */
+  private static final int MAX_LINK_QUEUE_LENGTH = 8 << 20;
+
   private final SourceLink link;
-  private final OutcomeQueue queue = new OutcomeQueue();
+  private final OutcomeQueue queue = OutcomeQueue.createCompact();
   private long creditLength = IMMEDIATE_LENGTH;
 
   OutcomeResend(SourceLink link) {
@@ -19,7 +22,7 @@ final class OutcomeResend {
   }
 
   void addBlock(byte[] blocks, int offset) {
-    if (creditLength > 0 && isDrained()) {
+    if (canSend() && isDrained()) {
       sendBlock(blocks, offset);
     } else {
       queue.appendSection(0, blocks, offset, OutcomeBlocks.getLength(blocks, offset));
@@ -29,7 +32,7 @@ final class OutcomeResend {
   /** Sends about {@code length} bytes of the queued blocks. */
   void sendQueuedBlocks(int length) {
     creditLength += length;
-    while (creditLength > 0 && !isDrained()) {
+    while (canSend() && !isDrained()) {
       sendBlock(queue.getArray(), queue.getFirstOffset());
       queue.removeFirstBlock();
     }
@@ -37,6 +40,10 @@ final class OutcomeResend {
 
   boolean isDrained() {
     return queue.getLength() == 0;
+  }
+
+  private boolean canSend() {
+    return creditLength > 0 && link.getConnection().getQueuedBytes() < MAX_LINK_QUEUE_LENGTH;
   }
 
   private void sendBlock(byte[] blocks, int offset) {

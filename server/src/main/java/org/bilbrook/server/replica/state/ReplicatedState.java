@@ -62,7 +62,6 @@ public final class ReplicatedState {
   private static final int MODEL_VERSION_OFFSET = 8;
   private static final int HISTORY_HASH_OFFSET = 16;
   private static final int SNAPSHOT_HEADER_LENGTH = 24;
-  private static final int MAX_SNAPSHOT_BUFFER_RATIO = 4;
 
   private final Session[] sessions = new Session[Limits.MAX_GATEWAY_COUNT];
 
@@ -77,7 +76,7 @@ public final class ReplicatedState {
 
   private final Map<String, String> firmsByGatewayAlias = new HashMap<>();
 
-  private ExpandableArrayBuffer snapshotEntry = new ExpandableArrayBuffer();
+  private final ExpandableArrayBuffer snapshotRecords = new ExpandableArrayBuffer();
   private Lineage lineage = Lineage.EMPTY;
   private LeadershipIdentity lastLeadership = LeadershipIdentity.NONE;
   private long nextBatchNumber = 1;
@@ -132,18 +131,7 @@ public final class ReplicatedState {
   }
 
   public byte[] encodeSnapshot() {
-    ExpandableArrayBuffer entry = snapshotEntry;
-    var outcomesLimit = new MutableInteger(EntryView.HEADER_LENGTH);
-    outcomes.forEachUnconfirmed(
-        (blocks, offset, _) -> {
-          int length = OutcomeBlocks.getLength(blocks, offset);
-          entry.checkLimit(outcomesLimit.get() + length);
-          System.arraycopy(
-              blocks, offset, entry.byteArray(), outcomesLimit.getAndAdd(length), length);
-        });
-    int limit = outcomesLimit.get();
-    var control = new ControlWriter(entry);
-    control.startAt(limit);
+    var control = new ControlWriter(snapshotRecords);
     for (int gatewayId = 0; gatewayId < sessions.length; gatewayId++) {
       if (!sessions[gatewayId].equals(Session.NONE)) {
         control.writeSession(gatewayId, sessions[gatewayId]);
@@ -164,27 +152,33 @@ public final class ReplicatedState {
     if (topology.version() > 0) {
       control.writeTopology(TopologyCodec.encodeTopology(topology));
     }
-    int entryLength = control.getLimit();
-    EntryView.writeHeader(
-        entry,
-        nextBatchNumber,
-        nextSequence,
-        horizonNs,
-        0,
-        limit - EntryView.HEADER_LENGTH,
-        entryLength - limit);
-
-    var snapshot =
-        new UnsafeBuffer(new byte[SNAPSHOT_HEADER_LENGTH + encodedModel.length + entryLength]);
+    // The outcomes can have tens of mebibytes, so they are measured first and copied only once.
+    var outcomesLength = new MutableInteger();
+    outcomes.forEachUnconfirmed(
+        (blocks, offset, _) -> outcomesLength.addAndGet(OutcomeBlocks.getLength(blocks, offset)));
+    int entryOffset = SNAPSHOT_HEADER_LENGTH + encodedModel.length;
+    int entryLength = EntryView.HEADER_LENGTH + outcomesLength.get() + control.getLimit();
+    var snapshot = new UnsafeBuffer(new byte[entryOffset + entryLength]);
     snapshot.putInt(0, SNAPSHOT_VERSION, LITTLE_ENDIAN);
     snapshot.putInt(Integer.BYTES, encodedModel.length, LITTLE_ENDIAN);
     snapshot.putLong(MODEL_VERSION_OFFSET, modelVersion, LITTLE_ENDIAN);
     snapshot.putLong(HISTORY_HASH_OFFSET, historyHash, LITTLE_ENDIAN);
     snapshot.putBytes(SNAPSHOT_HEADER_LENGTH, encodedModel);
-    snapshot.putBytes(SNAPSHOT_HEADER_LENGTH + encodedModel.length, entry, 0, entryLength);
-    if (entry.capacity() > MAX_SNAPSHOT_BUFFER_RATIO * Math.max(entryLength, 1 << 20)) {
-      snapshotEntry = new ExpandableArrayBuffer(entryLength);
-    }
+    EntryView.writeHeader(
+        new UnsafeBuffer(snapshot, entryOffset, entryLength),
+        nextBatchNumber,
+        nextSequence,
+        horizonNs,
+        0,
+        outcomesLength.get(),
+        control.getLimit());
+    var limit = new MutableInteger(entryOffset + EntryView.HEADER_LENGTH);
+    outcomes.forEachUnconfirmed(
+        (blocks, offset, _) -> {
+          int length = OutcomeBlocks.getLength(blocks, offset);
+          System.arraycopy(blocks, offset, snapshot.byteArray(), limit.getAndAdd(length), length);
+        });
+    snapshot.putBytes(limit.get(), snapshotRecords, 0, control.getLimit());
     return snapshot.byteArray();
   }
 

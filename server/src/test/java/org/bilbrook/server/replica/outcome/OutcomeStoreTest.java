@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,8 @@ import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateways that never confirm their outcomes. */
 class OutcomeStoreTest {
@@ -39,6 +42,39 @@ class OutcomeStoreTest {
 
     assertTrue(sumLengths(_ -> true) <= 40 << 20);
     assertFalse(isLimited(OTHER_GATEWAY_ID));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, Limits.MAX_GATEWAY_COUNT})
+  void staysNearTotalWithLargestGatewayCount(int gatewaysPerFirm) {
+    List<Firm> firms = new ArrayList<>();
+    for (int id = 0; id < Limits.MAX_GATEWAY_COUNT; id += gatewaysPerFirm) {
+      List<Integer> gatewayIds = IntStream.range(id, id + gatewaysPerFirm).boxed().toList();
+      firms.add(new Firm(id, "firm" + id, "", Set.of(FirmRole.GATEWAY), gatewayIds));
+    }
+    store.applyRegistry(new FirmRegistry(1, firms));
+    byte[] bytes = new byte[BLOCK_LENGTH];
+    var buffer = new UnsafeBuffer(bytes);
+    var limitedIds = new BitSet();
+    int count = 200;
+    short[] indexes = new short[count];
+    for (long sequence = 1; sequence < 100 * count; sequence += count) {
+      store.getQuota().findLimitedGateways(limitedIds);
+      for (int id = 0; id < Limits.MAX_GATEWAY_COUNT; id++) {
+        // The gateways of the large firm ignore their limit, until the leader confirms for them.
+        if (gatewaysPerFirm == 1
+            ? !limitedIds.get(id)
+            : !store.getQuota().mustEvictOutcomes(id, sequence - 1)) {
+          int length =
+              OutcomeBlock.writeAcknowledgements(
+                  buffer, 0, id, sequence, count, 0, 1, 0, indexes, 0);
+          store.addOutcomes(1, bytes, 0, length);
+        }
+      }
+    }
+
+    long totalLength = sumLengths(_ -> true);
+    assertTrue(totalLength <= 42 << 20, "totalLength is " + totalLength);
   }
 
   @Test

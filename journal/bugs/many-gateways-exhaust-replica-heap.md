@@ -1,0 +1,28 @@
+# 4,090 gateways that never confirm exhausted a replica's heap
+
+A model tester of the limits suspected it by reading. The project's own run on real processes, with the default heap of 1 GiB, showed it.
+
+**Symptom.** 4,090 firms with one gateway each never confirmed an outcome, until the snapshot had 79 MiB. The leader's heap reached 1,018 MiB, and it lost the leadership in allocation stalls.
+After the next leader was killed, it was elected again and exited with `OutOfMemoryError` 2 s later.
+
+**Cause.** Each limit counted content, and the memory behind it was a multiple.
+
+| Part | Before | Now |
+|---|---|---|
+| The least quota of outcomes | 32 KiB for each firm or gateway, so 124 MiB against a total of 40 | At most the total divided by the registered gateways |
+| A gateway's archived or resent outcomes | Up to 2.5 times their length, and 8 times after confirmations | 1.27 and 2.5 times, plus at most 4 KiB |
+| Encoding a snapshot of 64 MiB | 302 MiB allocated | Under 70 MiB |
+| Encoding its file or message | Two copies, and a third in a buffer that never shrank | One |
+| Receiving it | A buffer that never shrank | Freed afterwards |
+| A prepared model of 4,096 gateways, of which a leader holds two or three | 144 MiB | 80 MiB. The exact margins, which the sort rarely needs, are computed from the medians |
+| The resends after a failover | The first 256 KiB of every gateway at once, in the queue of a link that closes at 64 MiB | They wait while the link has 8 MiB queued |
+| Replies to logons while no entry is released | No limit | 16,384. A further logon gets `UNAVAILABLE` at once |
+| A clock summary that an ingress retains in an outage | Counted as about 70% of its objects | Retained encoded, and counted with its overhead |
+
+The last three rows come from reading, and were not seen on real processes.
+
+**What remains.** The first firms can fill the 40 MiB, and each further gateway may still have 256 unconfirmed orders of up to 54 bytes. So the quota counts at most 94 MiB, of which a snapshot has 78.
+A snapshot still enters its connection's queue as a whole.
+
+**Tests.** `ReplicaMemoryTest` counts the allocated bytes. It, `OutcomeStoreTest.staysNearTotalWithLargestGatewayCount` and `LogonRetryTest` failed before the fix.
+`OutcomeResendTest` and `PositionedByteQueueTest` were written after it. The buffers of the log's messages and the ingress's summaries have no test of their memory.
