@@ -133,6 +133,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Some simulation seeds report a late mark before the first fault](simulation-first-late-mark.md)
 - [Checking every order without disturbing the run](checker.md)
 - [Separate work for each participant, and a check after the load](deferred-check.md)
+- [What excuses a miss in the benchmark](stall-evidence.md)
 - [The black-box acceptance check](acceptance-check.md)
 - [Checking the commands and runbooks as an operator](operator-checks.md)
 - [The record check of 0.4.0](record-check-0.4.0.md)

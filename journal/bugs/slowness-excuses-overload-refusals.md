@@ -1,4 +1,4 @@
-# Open: a slow service excuses its own refusals in `bench`
+# A slow service excused its own refusals in `bench`
 
 Found by an independent model reviewer of the checker.
 
@@ -6,6 +6,6 @@ Found by an independent model reviewer of the checker.
 
 **Cause.** `PunctualOrderCheck` takes an acknowledgement of 30 ms for evidence of a backlog, and excuses every `OVERLOADED` near it, also on an idle host.
 
-**Fix.** None was attempted.
+**Fix.** Slow acknowledgements excuse `OVERLOADED` only under `--allow-overload`. `ServedShareCheck` fails a run in which no stall explains 5% of refusals or 1% of backpressure. Only an explained shortfall is void.
 
-**Test.** `OpenCheckerBugsTest.slowServiceThatRefusesFifthOfOrdersOnIdleHostFails`, an expected failure.
+**Test.** `ExemptionLimitTest.slowServiceThatRefusesFifthOfOrdersOnIdleHostFails` and `backpressureFailsRunUnlessStallExplainsIt`.

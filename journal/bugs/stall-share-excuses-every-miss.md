@@ -1,4 +1,4 @@
-# Open: `bench` exits with 0 although most deliveries miss the spread
+# `bench` exited with 0 although most deliveries missed the spread
 
 Found by an independent model reviewer of the checker.
 
@@ -6,6 +6,6 @@ Found by an independent model reviewer of the checker.
 
 **Cause.** `HostCapacity` excuses twice the stall share, which is the longest CPU wait of any one thread, the service's own included. From 50% on it excuses every miss, of any size, and a promise that is not judged leaves the exit status at 0.
 
-**Fix.** None was attempted. Read the report's `unjudged` keys and its share of late deliveries.
+**Fix.** Each miss needs its own stall, of a host or of that client's thread, which overlaps it and is long enough. No counter of a service thread is read. See [the evidence of stalls](../stall-evidence.md).
 
-**Test.** `OpenCheckerBugsTest.runInWhichEveryBatchMissesSpreadDoesNotPass`, an expected failure.
+**Test.** `ExemptionLimitTest.runInWhichEveryBatchMissesSpreadDoesNotPass`, `lateDeliveryNeedsLongOverlappingStallOfOwnThread` and `refusalNeedsOverlappingStallOfOwnThread`.

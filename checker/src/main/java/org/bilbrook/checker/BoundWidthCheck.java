@@ -21,6 +21,7 @@ public final class BoundWidthCheck {
   private final RunDescription run;
   private final RunPeriods periods;
   private final ViolationLog violations;
+  private final HostCapacity capacity;
   private final RunSeconds seconds;
   private final RunDescription.Gateway[] gateways;
   private final long[] reportedBoundsNs;
@@ -33,7 +34,8 @@ public final class BoundWidthCheck {
   private int latestSecondIndex = -1;
   private long offsetUncertaintyNs;
 
-  BoundWidthCheck(RunDescription run, ViolationLog violations) {
+  BoundWidthCheck(RunDescription run, ViolationLog violations, HostCapacity capacity) {
+    this.capacity = capacity;
     this.run = run;
     this.periods = new RunPeriods(run);
     this.violations = violations;
@@ -67,7 +69,7 @@ public final class BoundWidthCheck {
     reportedBoundsNs[gatewayId] = order.reportedBoundNs;
     long jitterNs = Math.abs(order.stampNs - order.trueTimeNs - order.meanErrorNs);
     maxJittersNs[gatewayId] = Math.max(maxJittersNs[gatewayId], jitterNs);
-    if (gateways[gatewayId].namedByClockEvent()
+    if (gateways[gatewayId].hasClockEvent(order.trueTimeNs, order.trueTimeNs)
         || order.trueTimeNs - run.loadStartNs() <= LEARNING_DURATION_NS
         || periods.isInFaultWindow(order.trueTimeNs)) {
       return;
@@ -90,11 +92,10 @@ public final class BoundWidthCheck {
   }
 
   /** A handover or a queue widens bounds briefly, so only a gateway's typical bound is limited. */
-  void checkBoundWidths(HostCapacity capacity) {
+  void checkBoundWidths() {
     int[] allIndexes = IntStream.range(0, seconds.getCount()).toArray();
-    int[] judgedIndexes =
+    int[] unimpairedIndexes =
         Arrays.stream(allIndexes)
-            .filter(capacity::hasCapacity)
             .filter(
                 index ->
                     !periods.isImpaired(
@@ -103,7 +104,7 @@ public final class BoundWidthCheck {
                         seconds.getStartNs(index + 1)))
             .toArray();
     for (int gatewayId = 0; gatewayId < gateways.length; gatewayId++) {
-      if (hasMostlyLooseBounds(gatewayId, judgedIndexes)) {
+      if (hasMostlyLooseBounds(gatewayId, selectUnstalledSeconds(gatewayId, unimpairedIndexes))) {
         violations.addViolation(
             Violation.DECLARED_BOUND,
             "most orders of gateway %d, whose clock is good, have a loose bound",
@@ -116,6 +117,12 @@ public final class BoundWidthCheck {
             capacity.describeCapacity());
       }
     }
+  }
+
+  private int[] selectUnstalledSeconds(int gatewayId, int[] secondIndexes) {
+    return Arrays.stream(secondIndexes)
+        .filter(index -> capacity.hasCapacity(index, gatewayId))
+        .toArray();
   }
 
   private boolean hasMostlyLooseBounds(int gatewayId, int[] secondIndexes) {

@@ -9,7 +9,6 @@ import static org.bilbrook.checker.BatchTable.Field.RECORD_COUNT;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Consumes the deliveries to all participants: gaps, divergence, early release, late marks, spread
@@ -22,6 +21,7 @@ final class DeliveryAudit {
     final long[] deliveryTimesNs = new long[participants.length];
     final boolean[] isLate = new boolean[participants.length];
     final boolean[] isComparable = new boolean[participants.length];
+    final int[] clockBoundsNs = new int[participants.length];
     int healthyDeliveryCount;
   }
 
@@ -40,11 +40,11 @@ final class DeliveryAudit {
   private final SpreadStatistics statistics;
   private final ReleaseTimeCheck releaseTimes;
   private final SpreadCheck spreads;
-  private final @Nullable FirstDeliveryCheck firstDeliveries;
+  private final FirstDeliveryCheck firstDeliveries;
   private long closedBatchNumber = Long.MIN_VALUE;
   private long lastEventTimeNs;
 
-  DeliveryAudit(RunDescription run, ViolationLog violations) {
+  DeliveryAudit(RunDescription run, ViolationLog violations, HostCapacity capacity) {
     this.run = run;
     this.periods = new RunPeriods(run);
     this.violations = violations;
@@ -62,8 +62,8 @@ final class DeliveryAudit {
     healthyCount = nextHealthySlot;
     statistics = new SpreadStatistics(run);
     releaseTimes = new ReleaseTimeCheck(run, batches, violations);
-    spreads = new SpreadCheck(run, participantBySlot, violations);
-    firstDeliveries = run.hasExactChecks() ? new FirstDeliveryCheck(participantBySlot) : null;
+    spreads = new SpreadCheck(run, participantBySlot, violations, capacity);
+    firstDeliveries = new FirstDeliveryCheck(run, participantBySlot);
   }
 
   void recordDelivery(DeliveryEvent event, int threadIndex) {
@@ -89,16 +89,16 @@ final class DeliveryAudit {
     if (participant.isHealthy()) {
       statistics.recordDelivery(slot, event.isLate, nowNs);
     } else {
-      spreads.checkReturnedParticipant(event.participantIndex, nowNs, event.isLate);
+      spreads.checkReturnedParticipant(
+          event.participantIndex, getFirstDeliveryNs(batchNumber), nowNs, event.isLate);
     }
-    if (firstDeliveries != null) {
-      firstDeliveries.setThreadIndex(slot, threadIndex);
-    }
+    firstDeliveries.setThreadIndex(slot, threadIndex);
     if (event.recordCount > 0 && batchNumber > closedBatchNumber) {
       OpenBatch batch = getOpenBatch(batchNumber);
       if (batch.deliveryTimesNs[slot] == RunDescription.NEVER) {
         batch.deliveryTimesNs[slot] = nowNs;
         batch.isLate[slot] = event.isLate;
+        batch.clockBoundsNs[slot] = event.relayClockBoundNs;
         batch.isComparable[slot] =
             !event.isLate && event.pathCompensationNs < run.settings().spreadTargetNs() / 2;
         batch.healthyDeliveryCount += participant.isHealthy() ? 1 : 0;
@@ -167,10 +167,12 @@ final class DeliveryAudit {
         checkUnmarkedDelivery(participantBySlot[slot], batchNumber, timeNs);
       }
     }
-    if (firstDeliveries != null) {
-      firstDeliveries.addBatch(batch.deliveryTimesNs, batch.isComparable);
-    }
-    spreads.checkBatch(batchNumber, batch.deliveryTimesNs, batch.isLate);
+    firstDeliveries.addBatch(batch.deliveryTimesNs, batch.clockBoundsNs, batch.isComparable);
+    spreads.checkBatch(
+        batchNumber,
+        releaseTimes.getTrueReleaseTimeNs(batchNumber),
+        batch.deliveryTimesNs,
+        batch.isLate);
     return statistics.recordBatch(batch.deliveryTimesNs);
   }
 
@@ -191,9 +193,7 @@ final class DeliveryAudit {
     for (long number : openBatches.keySet().stream().sorted().toList()) {
       closeBatch(number);
     }
-    if (firstDeliveries != null) {
-      firstDeliveries.finishCheck(violations);
-    }
+    firstDeliveries.finishCheck(violations);
     for (long number = batches.getStart(); number < batches.getEnd(); number++) {
       if (isTooLate(number, batches.getField(number, LAST_UNMARKED_DELIVERY))) {
         violations.addViolation(

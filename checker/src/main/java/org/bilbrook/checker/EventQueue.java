@@ -3,6 +3,7 @@ package org.bilbrook.checker;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -172,6 +173,14 @@ public final class EventQueue {
 
   public Consumer getConsumer() {
     return consumer;
+  }
+
+  /**
+   * Allocates and touches up to {@code length} bytes now, on all CPUs. Call before the first event.
+   */
+  public void reserveMemory(long length) {
+    long count = Math.min(length / chunkLength, maxChunkCount - chunkCount.get());
+    LongStream.range(0, count).parallel().forEach(_ -> freeChunks.add(allocateChunk()));
   }
 
   /** Makes the producer discard events instead of blocking, once the consumer has stopped. */

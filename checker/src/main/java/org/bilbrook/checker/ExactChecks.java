@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Enables the checks of docs/concepts/guarantees.md that go beyond the benchmark's definitions:
- * ordering and late marks without a tolerance, true declared bounds, refusal reasons, flags,
- * revocation and first deliveries.
+ * ordering and late marks without a tolerance, true declared bounds, refusal reasons, flags and
+ * revocation.
  *
  * @param hasAllFaults false if faults were injected that the run's description does not list
  * @param requiredFlags by gateway identifier, the period in which its jitter must be flagged

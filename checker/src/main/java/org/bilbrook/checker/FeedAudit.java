@@ -22,6 +22,7 @@ final class FeedAudit {
 
   private final @Nullable ExactFeedChecks exactChecks;
   private final RaceStatistics races;
+  private final WinRatioCheck winRatios;
   private final CalibrationStatistics calibration = new CalibrationStatistics();
   private final StageStatistics stages;
   private final SequencedOrder order = new SequencedOrder();
@@ -45,15 +46,16 @@ final class FeedAudit {
   FeedAudit(
       RunDescription run,
       ViolationLog violations,
+      HostCapacity capacity,
       DeliveryAudit deliveries,
       @Nullable SampleWriter sample) {
     this.periods = new RunPeriods(run);
     this.violations = violations;
     this.deliveries = deliveries;
     this.sample = sample;
-    trueTime = new TrueTimeCheck(run, violations);
+    trueTime = new TrueTimeCheck(run, violations, capacity);
     windows = new WindowCheck(run, violations);
-    boundWidths = new BoundWidthCheck(run, violations);
+    boundWidths = new BoundWidthCheck(run, violations, capacity);
     hashChain = new HashChainCheck(violations);
 
     exactChecks =
@@ -62,6 +64,7 @@ final class FeedAudit {
             : new ExactFeedChecks(
                 run.exactChecks(), run.gateways().size(), violations, deliveries.getReleaseTimes());
     races = new RaceStatistics(run);
+    winRatios = new WinRatioCheck(run, violations, capacity);
     stages = new StageStatistics(periods);
     isHealthy = new boolean[run.gateways().size()];
     isPublisher = new boolean[isHealthy.length];
@@ -115,15 +118,16 @@ final class FeedAudit {
   }
 
   /** Completes the audits of the feed and the deliveries once every event is processed. */
-  void finishAudit(HostCapacity capacity) {
+  void finishAudit() {
     races.finishRaces();
-    boundWidths.checkBoundWidths(capacity);
-    trueTime.finishCheck(capacity);
+    winRatios.checkWins(races.listWins());
+    boundWidths.checkBoundWidths();
+    trueTime.finishCheck();
     if (exactChecks != null) {
       exactChecks.finishChecks();
     }
     deliveries.finishAudit(firstSequence, nextSequence);
-    deliveries.getSpreads().finishCheck(capacity);
+    deliveries.getSpreads().finishCheck();
   }
 
   TrueTimeCheck getTrueTime() {

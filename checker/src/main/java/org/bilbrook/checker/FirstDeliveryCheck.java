@@ -1,38 +1,63 @@
 package org.bilbrook.checker;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.collections.IntArrayList;
+
 /**
  * Checks that no participant is reliably ahead of another. It compares only participants of one
  * thread, since the scheduling of two threads would decide otherwise, and only batches that both
  * received on time over fully compensated paths.
+ *
+ * <p>Without {@link ExactChecks}, relays have their own clocks and paths are drawn at random. It
+ * then compares only equal paths, and a lead counts only beyond the relay's clock bound.
  */
 final class FirstDeliveryCheck {
   static final int MIN_BATCH_COUNT = 1000;
   private static final int MAX_FIRST_PERCENT = 90;
 
-  /** Element [a][b] counts the batches that slot a received before slot b. */
-  private final long[][] firstCounts;
+  private record GroupKey(int threadIndex, long roundTripNs) {}
 
-  private final int[] threadIndexes;
+  private final RunDescription run;
   private final int[] participantBySlot;
+  private final Map<GroupKey, IntArrayList> slotsByKey = new HashMap<>();
+  private final boolean[] hasGroup;
 
-  FirstDeliveryCheck(int[] participantBySlot) {
+  // Element [a][b] counts the batches in which slot a was ahead of slot b, and was compared with
+  // it.
+  private final int[][] firstCounts;
+  private final int[][] batchCounts;
+
+  FirstDeliveryCheck(RunDescription run, int[] participantBySlot) {
+    this.run = run;
     this.participantBySlot = participantBySlot;
-    firstCounts = new long[participantBySlot.length][participantBySlot.length];
-    threadIndexes = new int[participantBySlot.length];
+    hasGroup = new boolean[participantBySlot.length];
+    firstCounts = new int[participantBySlot.length][participantBySlot.length];
+    batchCounts = new int[participantBySlot.length][participantBySlot.length];
   }
 
+  /** A participant stays on the thread of its first delivery. */
   void setThreadIndex(int slot, int threadIndex) {
-    threadIndexes[slot] = threadIndex;
+    if (!hasGroup[slot]) {
+      hasGroup[slot] = true;
+      long roundTripNs = run.participants().get(participantBySlot[slot]).injectedRoundTripNs();
+      var key = new GroupKey(threadIndex, run.hasExactChecks() ? 0 : roundTripNs);
+      slotsByKey.computeIfAbsent(key, _ -> new IntArrayList()).addInt(slot);
+    }
   }
 
   /** Takes one batch's deliveries by slot. */
-  void addBatch(long[] timesNs, boolean[] isComparable) {
-    for (int first = 0; first < timesNs.length; first++) {
-      for (int second = 0; second < timesNs.length && isComparable[first]; second++) {
-        if (threadIndexes[first] == threadIndexes[second]
-            && isComparable[second]
-            && timesNs[first] < timesNs[second]) {
-          firstCounts[first][second]++;
+  void addBatch(long[] timesNs, int[] clockBoundsNs, boolean[] isComparable) {
+    for (IntArrayList slots : slotsByKey.values()) {
+      for (int firstIndex = 0; firstIndex < slots.size(); firstIndex++) {
+        int first = slots.getInt(firstIndex);
+        long marginNs = run.hasExactChecks() ? 0 : clockBoundsNs[first];
+        for (int index = 0; index < slots.size() && isComparable[first]; index++) {
+          int second = slots.getInt(index);
+          if (isComparable[second] && timesNs[first] != timesNs[second]) {
+            batchCounts[first][second]++;
+            firstCounts[first][second] += timesNs[second] - timesNs[first] > marginNs ? 1 : 0;
+          }
         }
       }
     }
@@ -42,7 +67,7 @@ final class FirstDeliveryCheck {
     for (int first = 0; first < firstCounts.length; first++) {
       for (int second = 0; second < firstCounts.length; second++) {
         long firstCount = firstCounts[first][second];
-        long batchCount = firstCount + firstCounts[second][first];
+        long batchCount = batchCounts[first][second];
         if (batchCount >= MIN_BATCH_COUNT && 100 * firstCount > MAX_FIRST_PERCENT * batchCount) {
           violations.addViolation(
               Violation.FIRST_DELIVERY,

@@ -27,11 +27,9 @@ final class FlagAccuracyCheck {
   /** Takes the flags in a gateway's notices, and those in the published models. */
   void checkGateway(int gatewayId, FlagHistory notices, FlagHistory models) {
     RunDescription.Gateway gateway = run.gateways().get(gatewayId);
-    if (!gateway.namedByClockEvent()) {
-      // A flag normally appears in both histories, and counts once.
-      if (!checkFalseFlags(gatewayId, notices.getIntervals(), notices)) {
-        checkFalseFlags(gatewayId, models.getIntervals(), notices);
-      }
+    // A flag normally appears in both histories, and counts once.
+    if (!checkFalseFlags(gatewayId, notices.getIntervals(), notices)) {
+      checkFalseFlags(gatewayId, models.getIntervals(), notices);
     }
     for (RunDescription.Degradation degradation : gateway.degradations()) {
       if (!degradation.declared() && degradation.startNs() < run.measurementEndNs()) {
@@ -43,15 +41,23 @@ final class FlagAccuracyCheck {
   /** Returns whether one of {@code flags} is a violation. */
   private boolean checkFalseFlags(int gatewayId, List<Interval> flags, FlagHistory notices) {
     boolean hasViolation = false;
+    RunDescription.Gateway gateway = run.gateways().get(gatewayId);
     for (Interval flag : flags) {
       int firstIndex = seconds.getIndex(flag.startNs());
       int lastIndex = seconds.getIndex(Math.min(flag.endNs(), run.measurementEndNs()));
+      boolean startsWithGoodClock = !gateway.hasClockEvent(flag.startNs(), flag.startNs());
+      boolean hasGoodClock = startsWithGoodClock;
       int judgedCount = 0;
       for (int index = firstIndex; index <= lastIndex; index++) {
-        judgedCount += canJudge(index, notices) ? 1 : 0;
+        if (!gateway.hasClockEvent(seconds.getStartNs(index), seconds.getStartNs(index + 1))) {
+          hasGoodClock = true;
+          judgedCount += canJudge(gatewayId, index, notices) ? 1 : 0;
+        }
       }
-      // A flag that a stall or a fault explains must still end after it.
-      if ((periods.isMeasured(flag.startNs()) && canJudge(firstIndex, notices))
+      // A flag that a clock event, a stall or a fault explains must still end after it.
+      if ((startsWithGoodClock
+              && periods.isMeasured(flag.startNs())
+              && canJudge(gatewayId, firstIndex, notices))
           || judgedCount > MissCounts.MIN_FAILED_SECOND_COUNT) {
         hasViolation = true;
         violations.addViolation(
@@ -59,7 +65,7 @@ final class FlagAccuracyCheck {
             "at %.3f s, the good clock of gateway %d was flagged",
             periods.toSeconds(flag.startNs()),
             gatewayId);
-      } else {
+      } else if (hasGoodClock) {
         violations.addUnjudged(
             Violation.FALSE_FLAG,
             "the good clock of gateway %d was flagged in the warm-up, a fault or a stall; %s",
@@ -90,7 +96,7 @@ final class FlagAccuracyCheck {
           && notices.hasMisreport(index)
           && notices.countFlags(fromNs, toNs) + models.countFlags(fromNs, toNs) == 0) {
         unflaggedCount++;
-        judgedCount += hasGoodMajority && canJudge(index, notices) ? 1 : 0;
+        judgedCount += hasGoodMajority && canJudge(gatewayId, index, notices) ? 1 : 0;
       }
     }
     long flagTimeNs =
@@ -117,10 +123,10 @@ final class FlagAccuracyCheck {
   }
 
   /** A queue hides a shift, and the orders of a gateway that lags look backdated. */
-  private boolean canJudge(int secondIndex, FlagHistory notices) {
+  private boolean canJudge(int gatewayId, int secondIndex, FlagHistory notices) {
     long fromNs = seconds.getStartNs(secondIndex);
     long toNs = seconds.getStartNs(secondIndex + 1);
-    return capacity.hasCapacity(secondIndex)
+    return capacity.hasCapacity(secondIndex, gatewayId)
         && !notices.hasOwnFault(secondIndex)
         && !periods.isImpaired(RunDescription.Fault.Impairment.ORDER_ENTRY, fromNs, toNs);
   }

@@ -1,6 +1,7 @@
 package org.bilbrook.checker;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,7 +9,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.MutableLong;
 import org.bilbrook.checker.report.Report;
-import org.bilbrook.protocol.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
 /** Consumes the events of gateways: outcomes, refusal shares, flags and outages. */
@@ -51,7 +51,6 @@ final class GatewayAudit implements GatewayRecorder {
     // Measured outcomes outside fault windows; for a gateway with a clock event, while flagged.
     long outcomeCount;
     long refusalCount;
-    long overloadCount;
 
     Gateway(int gatewayId) {
       RunDescription.Gateway description = run.gateways().get(gatewayId);
@@ -67,7 +66,9 @@ final class GatewayAudit implements GatewayRecorder {
   private final RunDescription run;
   private final RunPeriods periods;
   private final ViolationLog violations;
+  private final HostCapacity capacity;
   private final LatencyStatistics latency;
+  private final ServedShareCheck servedShares;
   private final RunSeconds seconds;
   private final RefusalCheck refusals;
   private final PunctualOrderCheck punctualOrders;
@@ -80,21 +81,26 @@ final class GatewayAudit implements GatewayRecorder {
   private final long[] acknowledgedBySecond;
   private final long[] refusedBySecond;
   private final Map<Integer, Counts> countsByFault = new TreeMap<>();
-  private long notSubmittedCount;
   private long lastEventTimeNs;
 
   /**
    * Healthy gateways' refused, backpressured and unresolved orders enter {@code latency} as
    * infinite.
    */
-  GatewayAudit(RunDescription run, ViolationLog violations, LatencyStatistics latency) {
+  GatewayAudit(
+      RunDescription run,
+      ViolationLog violations,
+      HostCapacity capacity,
+      LatencyStatistics latency) {
+    this.capacity = capacity;
     this.run = run;
     this.periods = new RunPeriods(run);
     this.violations = violations;
     this.latency = latency;
     seconds = new RunSeconds(run);
     refusals = new RefusalCheck(run, violations);
-    punctualOrders = new PunctualOrderCheck(run, violations);
+    punctualOrders = new PunctualOrderCheck(run, violations, capacity);
+    servedShares = new ServedShareCheck(run, violations, capacity);
     outages = new OutageTracker(run);
     acknowledgedBySecond = new long[periods.getSecondCount()];
     refusedBySecond = new long[periods.getSecondCount()];
@@ -144,7 +150,8 @@ final class GatewayAudit implements GatewayRecorder {
   @Override
   public void onNotSubmitted(int gatewayId, long trueTimeNs) {
     if (periods.isMeasured(trueTimeNs)) {
-      notSubmittedCount++;
+      servedShares.addNotSubmitted(
+          gatewayId, trueTimeNs, punctualOrders.isDelayedByOwnFault(gatewayId, trueTimeNs));
     }
     if (gateways[gatewayId].isHealthy) {
       latency.recordUndelivered(gatewayId, trueTimeNs);
@@ -182,9 +189,13 @@ final class GatewayAudit implements GatewayRecorder {
       if (faultIndex >= 0) {
         countsByFault.computeIfAbsent(faultIndex, _ -> new Counts()).addRefusals(reason, 1);
       }
+      boolean isUnexplained =
+          !gateway.isPublisher && punctualOrders.checkOutcome(gatewayId, trueTimeNs, nowNs, reason);
       if (recordOutcome(gatewayId, trueTimeNs, nowNs, refusedBySecond)) {
         gateway.refusalCount++;
-        gateway.overloadCount += RefusalReason.OVERLOADED.name().equals(reason) ? 1 : 0;
+        if (gateway.isHealthy) {
+          servedShares.addRefusal(reason, isUnexplained);
+        }
       }
       if (gateway.isHealthy) {
         latency.recordUndelivered(gatewayId, trueTimeNs);
@@ -197,7 +208,6 @@ final class GatewayAudit implements GatewayRecorder {
             gatewayId,
             reason);
       } else {
-        punctualOrders.checkOutcome(gatewayId, trueTimeNs, nowNs, reason);
         refusals.checkOutcome(gatewayId, trueTimeNs, nowNs, reason);
       }
     }
@@ -251,14 +261,21 @@ final class GatewayAudit implements GatewayRecorder {
     other.countsByFault.forEach(
         (index, counts) ->
             countsByFault.computeIfAbsent(index, _ -> new Counts()).addCounts(counts));
-    notSubmittedCount += other.notSubmittedCount;
+    servedShares.mergeCheck(other.servedShares);
     lastEventTimeNs = Math.max(lastEventTimeNs, other.lastEventTimeNs);
   }
 
   /** Accounts for the orders that have no outcome or no feed record at the end of the run. */
-  void finishAudit(HostCapacity capacity) {
+  void finishAudit(boolean isOverloadAllowed) {
     refusals.finishCheck(capacity);
-    punctualOrders.finishCheck(capacity);
+    punctualOrders.finishCheck(isOverloadAllowed);
+    servedShares.finishCheck(
+        measured.submitted,
+        Arrays.stream(gateways)
+            .filter(each -> each.isHealthy)
+            .mapToLong(each -> each.outcomeCount)
+            .sum(),
+        isOverloadAllowed);
     for (int gatewayId = 0; gatewayId < gateways.length; gatewayId++) {
       Gateway gateway = gateways[gatewayId];
       OrderLedger ledger = gateway.ledger;
@@ -315,8 +332,8 @@ final class GatewayAudit implements GatewayRecorder {
         .toList();
   }
 
-  @Nullable Double getOfferedShare() {
-    return Ratios.divide(measured.submitted, measured.submitted + notSubmittedCount);
+  ServedShareCheck getServedShares() {
+    return servedShares;
   }
 
   /** An order of the warm-up that never gets an outcome is unresolved in both results. */
@@ -329,17 +346,11 @@ final class GatewayAudit implements GatewayRecorder {
   }
 
   @Nullable Double getRefusalShare(Predicate<RunDescription.Gateway> filter) {
-    return getRefusalShare(filter, false);
-  }
-
-  @Nullable Double getRefusalShare(
-      Predicate<RunDescription.Gateway> filter, boolean isOverloadExempt) {
     long refusalCount = 0;
     long outcomeCount = 0;
     for (int i = 0; i < gateways.length; i++) {
       if (filter.test(run.gateways().get(i))) {
-        refusalCount +=
-            gateways[i].refusalCount - (isOverloadExempt ? gateways[i].overloadCount : 0);
+        refusalCount += gateways[i].refusalCount;
         outcomeCount += gateways[i].outcomeCount;
       }
     }

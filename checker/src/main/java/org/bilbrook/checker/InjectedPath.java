@@ -30,6 +30,11 @@ public record InjectedPath(
     return roundTripNs;
   }
 
+  /** Returns whether both directions have the same delay throughout the run. */
+  boolean isSymmetric() {
+    return delays.isEmpty() && 2 * baseOneWayDelayNs == baseRoundTripNs;
+  }
+
   /** Returns the longest one-way delay, jitter included, that can affect an order. */
   long getOneWayDelayNs(long trueTimeNs) {
     return baseOneWayDelayNs + maxJitterNs / 2 + getRoundTripNs(trueTimeNs) - baseRoundTripNs;

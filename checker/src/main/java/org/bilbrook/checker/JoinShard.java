@@ -48,7 +48,11 @@ final class JoinShard {
   private long prefetchSum;
 
   JoinShard(
-      int shardIndex, RunDescription run, ViolationLog violations, boolean hasHealthyParticipants) {
+      int shardIndex,
+      RunDescription run,
+      ViolationLog violations,
+      HostCapacity capacity,
+      boolean hasHealthyParticipants) {
     this.shardIndex = shardIndex;
     this.violations = violations;
     executor =
@@ -68,7 +72,7 @@ final class JoinShard {
       isHealthy[gatewayId] = run.gateways().get(gatewayId).healthy();
     }
     latency = new LatencyStatistics(run);
-    gateways = new GatewayAudit(run, violations, latency);
+    gateways = new GatewayAudit(run, violations, capacity, latency);
     clocks = new ClockStatistics(run);
   }
 

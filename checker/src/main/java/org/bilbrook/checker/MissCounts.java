@@ -42,10 +42,10 @@ final class MissCounts {
     }
   }
 
-  /** Adds a miss that a fault or an overload can explain, and that is therefore never judged. */
-  void addExemptMiss(long timeNs) {
-    addEvent(timeNs, false);
-    exemptMissCount++;
+  /** Adds a miss, which is never judged if a fault or a stall explains it. */
+  void addMiss(long timeNs, boolean isExplained) {
+    addEvent(timeNs, !isExplained);
+    exemptMissCount += isExplained ? 1 : 0;
   }
 
   void addCounts(MissCounts other) {
@@ -74,6 +74,7 @@ final class MissCounts {
         failedSecondCount >= Math.clamp(activeSecondCount, 1, MIN_FAILED_SECOND_COUNT),
         Arrays.stream(totalCounts).sum(),
         Arrays.stream(missCounts).sum() + exemptMissCount,
+        Arrays.stream(missCounts).skip(seconds.getWarmUpCount()).sum(),
         excessCount,
         firstFailedSecond);
   }
@@ -81,17 +82,24 @@ final class MissCounts {
   /**
    * The result of a comparison with a {@link Limit}.
    *
+   * @param unexplainedCount the misses that no warm-up, fault or stall explains
    * @param excessCount the misses beyond the limit
    * @param firstFailedSecond the first second with such misses, from the end of the warm-up
    */
   record Verdict(
-      boolean isBroken, long totalCount, long missCount, long excessCount, int firstFailedSecond) {
+      boolean isBroken,
+      long totalCount,
+      long missCount,
+      long unexplainedCount,
+      long excessCount,
+      int firstFailedSecond) {
     /** Returns a verdict that is also broken by more than {@code maxExcessCount} excess misses. */
     Verdict limitExcess(long maxExcessCount) {
       return new Verdict(
           isBroken || excessCount > maxExcessCount,
           totalCount,
           missCount,
+          unexplainedCount,
           excessCount,
           firstFailedSecond);
     }
@@ -103,19 +111,20 @@ final class MissCounts {
         violations.addAll(
             violation,
             excessCount,
-            "%d of %d %s; no fault or stall explains %d of them, the first at %d s",
+            "%d of %d %s; no fault or stall explains %d of them, too many from %d s on",
             missCount,
             totalCount,
             finding,
-            excessCount,
+            unexplainedCount,
             firstFailedSecond);
       } else if (missCount > 0) {
         violations.addUnjudged(
             violation,
-            "%d of %d %s; %s",
+            "%d of %d %s; no fault or stall explains %d of them; %s",
             missCount,
             totalCount,
             finding,
+            unexplainedCount,
             capacity.describeCapacity());
       }
     }

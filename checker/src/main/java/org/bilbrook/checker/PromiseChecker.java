@@ -40,12 +40,13 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
   private final BatchQueue probabilityQueue = new BatchQueue();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final List<String> runFailures = new CopyOnWriteArrayList<>();
-  private final List<HostDelay> hostDelays = new ArrayList<>();
+  private final HostCapacity capacity;
   private final Writer sampleOutput;
   private final ReportAssembler audits;
   private final Thread feedThread = createThread("checker-feed", this::runFeed);
   private final Thread probabilityThread = createThread("checker-pairs", this::runProbabilities);
   private boolean isOverloadAllowed;
+  private boolean isSpeedJudged = true;
   private NavigableMap<Long, Long> marketTimeLeadsNs = Collections.emptyNavigableMap();
   private volatile boolean isInputComplete;
   private volatile boolean isFeedComplete;
@@ -59,9 +60,11 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
             : Files.newBufferedWriter(sampleFile, StandardCharsets.US_ASCII);
     SampleWriter sample = sampleFile == null ? null : new SampleWriter(run, sampleOutput);
     var violations = new ViolationLog();
-    var deliveries = new DeliveryAudit(run, violations);
+    capacity = new HostCapacity(run);
+    var deliveries = new DeliveryAudit(run, violations, capacity);
     for (int index = 0; index < JoinShard.SHARD_COUNT; index++) {
-      shards.add(new JoinShard(index, run, violations, deliveries.hasHealthyParticipants()));
+      shards.add(
+          new JoinShard(index, run, violations, capacity, deliveries.hasHealthyParticipants()));
     }
     JoinShard mergeTarget = shards.getFirst();
     audits =
@@ -70,7 +73,7 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
             violations,
             mergeTarget.getGateways(),
             deliveries,
-            new FeedAudit(run, violations, deliveries, sample),
+            new FeedAudit(run, violations, capacity, deliveries, sample),
             new ProbabilityCheck(run, violations),
             mergeTarget.getClocks(),
             mergeTarget.getLatency());
@@ -118,9 +121,17 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     this.isOverloadAllowed = isOverloadAllowed;
   }
 
-  /** Adds one host's measurements. A time that none covers counts as free of stalls. */
+  /** Sets whether a promise that depends on the hosts' speed can be broken, or only not judged. */
+  public void setSpeedJudged(boolean isSpeedJudged) {
+    this.isSpeedJudged = isSpeedJudged;
+  }
+
+  /**
+   * Adds one host's next measurements, which must precede the events of their time. A time that
+   * none covers counts as free of stalls. Thread-safe.
+   */
   public void addHostDelays(List<HostDelay> delays) {
-    hostDelays.addAll(delays);
+    delays.forEach(capacity::addDelay);
   }
 
   /** Processes the remaining events. Call once, after every recording thread has been joined. */
@@ -135,9 +146,8 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
       throw new IllegalStateException("the promise checker failed: " + cause, cause);
     }
     shards.stream().skip(1).forEach(shards.getFirst()::mergeShard);
-    var capacity = new HostCapacity(audits.run(), hostDelays);
-    audits.gateways().finishAudit(capacity);
-    audits.feed().finishAudit(capacity);
+    audits.gateways().finishAudit(isOverloadAllowed);
+    audits.feed().finishAudit();
     var flags = new FlagAccuracyCheck(audits.run(), capacity, audits.violations());
     for (int id = 0; id < audits.run().gateways().size(); id++) {
       flags.checkGateway(id, audits.gateways().getFlags(id), audits.feed().getPublishedFlags(id));
@@ -154,14 +164,14 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
         Violation.UNMARKED_LATE,
         Violation.SPREAD,
         Violation.ON_TIME_SPREAD);
+    if (!isSpeedJudged) {
+      audits.violations().withdrawViolations(Report.CAPACITY_DEPENDENT_KEYS);
+    }
     ReleaseTimeCheck releaseTimes = audits.deliveries().getReleaseTimes();
     shards.forEach(
         shard -> releaseTimes.addAcknowledgements(shard.getGateways().getFirstAcknowledgements()));
     return audits.assembleReport(
-        releaseTimes.checkBatches(marketTimeLeadsNs),
-        List.copyOf(runFailures),
-        capacity,
-        isOverloadAllowed);
+        releaseTimes.checkBatches(marketTimeLeadsNs), List.copyOf(runFailures), capacity);
   }
 
   /**

@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that the service accepts the orders that a gateway with a usable clock sends in time. */
 final class PunctualOrderCheck {
-  // The shares of a second's orders that delays which no counter shows can explain.
-  private static final double MARKET_TOLERANCE = 0.01;
-  private static final double GATEWAY_TOLERANCE = 0.25;
+  // The shares of a second's orders that stalls below the counters' resolution can explain.
+  private static final double MARKET_TOLERANCE = 0.001;
+  private static final double GATEWAY_TOLERANCE = 0.05;
+
+  /** Half of the default {@code slack}, by which a frame may be late. */
+  private static final long MIN_FRAME_DELAY_NS = 500_000;
 
   /** More unexplained refusals break the promise even within one second, as in a handover. */
   private static final long MAX_EXCESS_COUNT = 10_000;
@@ -22,20 +25,19 @@ final class PunctualOrderCheck {
   /** The time in which a gateway sends the backlog of its own fault. */
   private static final long GATEWAY_RECOVERY_NS = 3 * RunPeriods.NANOS_PER_SECOND;
 
-  /** An ingress sheds no load while its backlog is younger. */
-  private static final long MIN_BACKLOG_AGE_NS = 30_000_000;
-
   private final RunDescription run;
   private final RunPeriods periods;
   private final RunSeconds seconds;
   private final ViolationLog violations;
+  private final HostCapacity capacity;
   private final @Nullable MissCounts[] refusalsByGateway;
   private final long[] exemptUntilNs;
   private final MissCounts overloadRefusals;
   private final BitSet backlogSecondIndexes = new BitSet();
   private final Set<String> reasons = new TreeSet<>();
 
-  PunctualOrderCheck(RunDescription run, ViolationLog violations) {
+  PunctualOrderCheck(RunDescription run, ViolationLog violations, HostCapacity capacity) {
+    this.capacity = capacity;
     this.run = run;
     this.violations = violations;
     periods = new RunPeriods(run);
@@ -60,37 +62,55 @@ final class PunctualOrderCheck {
     return trueTimeNs < exemptUntilNs[gatewayId];
   }
 
-  /** {@code reason} is null for an acknowledgement. */
-  void checkOutcome(int gatewayId, long trueTimeNs, long outcomeTimeNs, @Nullable String reason) {
-    boolean isDelayed = outcomeTimeNs - trueTimeNs >= MIN_BACKLOG_AGE_NS;
+  /**
+   * Takes an order's outcome; {@code reason} is null for an acknowledgement.
+   *
+   * @return whether it is a refusal that neither its gateway nor a stall explains
+   */
+  boolean checkOutcome(
+      int gatewayId, long trueTimeNs, long outcomeTimeNs, @Nullable String reason) {
+    boolean isDelayed = outcomeTimeNs - trueTimeNs >= StallSeries.MIN_BACKLOG_DELAY_NS;
     // A delayed refusal is no evidence of a backlog, or it would excuse itself.
     if (reason == null && isDelayed && !isDelayedByOwnFault(gatewayId, trueTimeNs)) {
       // Shedding follows the demand of the last second.
       backlogSecondIndexes.set(seconds.getIndex(trueTimeNs), seconds.getIndex(outcomeTimeNs) + 2);
-    }
-    boolean isOverloaded = RefusalReason.OVERLOADED.name().equals(reason);
-    if (isOverloaded
-        && isDelayed
-        && periods.isImpaired(Impairment.ORDER_ENTRY, trueTimeNs, outcomeTimeNs)) {
-      overloadRefusals.addExemptMiss(trueTimeNs);
-    } else {
-      overloadRefusals.addEvent(trueTimeNs, isOverloaded);
     }
     MissCounts refusals = refusalsByGateway[gatewayId];
     if (refusals == null) {
       refusals = new MissCounts(seconds);
       refusalsByGateway[gatewayId] = refusals;
     }
-    if (reason == null || isOverloaded || isExempt(gatewayId, trueTimeNs, reason)) {
+    if (RefusalReason.OVERLOADED.name().equals(reason)) {
       refusals.addEvent(trueTimeNs, false);
-      return;
+      boolean isStalled = capacity.hasBacklog(gatewayId, trueTimeNs, outcomeTimeNs);
+      boolean isImpaired =
+          isDelayed && periods.isImpaired(Impairment.ORDER_ENTRY, trueTimeNs, outcomeTimeNs);
+      overloadRefusals.addMiss(trueTimeNs, isStalled || isImpaired);
+      return !isStalled;
+    }
+    overloadRefusals.addEvent(trueTimeNs, false);
+    if (reason == null || isExempt(gatewayId, trueTimeNs, reason)) {
+      refusals.addEvent(trueTimeNs, false);
+      return false;
     }
     reasons.add(reason);
-    if (periods.isImpaired(Impairment.ORDER_ENTRY, trueTimeNs, outcomeTimeNs)) {
-      refusals.addExemptMiss(trueTimeNs);
-    } else {
-      refusals.addEvent(trueTimeNs, true);
-    }
+    boolean isStalled = isFrameStalled(gatewayId, trueTimeNs, outcomeTimeNs);
+    refusals.addMiss(
+        trueTimeNs,
+        isStalled || periods.isImpaired(Impairment.ORDER_ENTRY, trueTimeNs, outcomeTimeNs));
+    return !isStalled;
+  }
+
+  /**
+   * The gateway's thread must have stalled while the order's window was open. A host must have
+   * stalled then for as long as the window can wait, since the service waits for its own threads.
+   */
+  private boolean isFrameStalled(int gatewayId, long trueTimeNs, long outcomeTimeNs) {
+    long maxWindowNs = run.settings().maxWindowNs();
+    long closeNs = Math.min(outcomeTimeNs, trueTimeNs + maxWindowNs);
+    return !capacity.isObserved(trueTimeNs)
+        || capacity.getGatewayDelayNs(gatewayId, trueTimeNs, closeNs) >= MIN_FRAME_DELAY_NS
+        || capacity.getHostDelayNs(trueTimeNs, closeNs) >= maxWindowNs;
   }
 
   /** Takes over {@code gatewayIds}, whose outcomes only {@code other} has checked. */
@@ -103,11 +123,11 @@ final class PunctualOrderCheck {
     reasons.addAll(other.reasons);
   }
 
-  void finishCheck(HostCapacity capacity) {
+  /** If {@code isOverloadAllowed}, the load explains {@code OVERLOADED} beside a backlog. */
+  void finishCheck(boolean isOverloadAllowed) {
     overloadRefusals
         .computeVerdict(
-            (index, count) ->
-                backlogSecondIndexes.get(index) || !capacity.hasCapacity(index) ? count : 0)
+            (index, count) -> isOverloadAllowed && backlogSecondIndexes.get(index) ? count : 0)
         .reportMisses(
             violations, Violation.PUNCTUAL_REFUSAL, capacity, "orders were refused as OVERLOADED");
     var marketRefusals = new MissCounts(seconds);
@@ -118,13 +138,13 @@ final class PunctualOrderCheck {
     }
     String finding = "were refused as " + String.join(" or ", reasons);
     MissCounts.Verdict marketVerdict =
-        computeVerdict(marketRefusals, MARKET_TOLERANCE, capacity).limitExcess(MAX_EXCESS_COUNT);
+        computeVerdict(marketRefusals, MARKET_TOLERANCE).limitExcess(MAX_EXCESS_COUNT);
     marketVerdict.reportMisses(
         violations, Violation.PUNCTUAL_REFUSAL, capacity, "orders " + finding);
     for (int id = 0; id < refusalsByGateway.length && !marketVerdict.isBroken(); id++) {
       MissCounts refusals = refusalsByGateway[id];
       if (refusals != null) {
-        MissCounts.Verdict verdict = computeVerdict(refusals, GATEWAY_TOLERANCE, capacity);
+        MissCounts.Verdict verdict = computeVerdict(refusals, GATEWAY_TOLERANCE);
         if (verdict.isBroken()) {
           verdict.reportMisses(
               violations,
@@ -136,11 +156,9 @@ final class PunctualOrderCheck {
     }
   }
 
-  private static MissCounts.Verdict computeVerdict(
-      MissCounts refusals, double tolerance, HostCapacity capacity) {
+  private static MissCounts.Verdict computeVerdict(MissCounts refusals, double tolerance) {
     return refusals.computeVerdict(
-        (index, count) ->
-            MissCounts.computeCountWithMargin(tolerance + capacity.getDelayedShare(index), count));
+        (_, count) -> MissCounts.computeCountWithMargin(tolerance, count));
   }
 
   /** {@link RefusalCheck} judges halts and rate limits. */
@@ -155,7 +173,8 @@ final class PunctualOrderCheck {
         RefusalReason.WINDOW_CLOSED.name().equals(reason)
             && gateway.undeclaredEventStartNs() != NEVER
             && trueTimeNs < gateway.backdatingStartNs();
-    return (gateway.namedByClockEvent() && !isWindowRequired)
+    return (gateway.hasClockEvent(trueTimeNs, trueTimeNs + run.settings().maxWindowNs())
+            && !isWindowRequired)
         || isDelayedByOwnFault(gatewayId, trueTimeNs)
         || gateway.path().getRoundTripNs(trueTimeNs) + gateway.path().maxJitterNs()
             > run.settings().maxWindowNs();

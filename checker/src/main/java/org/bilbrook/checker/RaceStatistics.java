@@ -19,7 +19,7 @@ final class RaceStatistics {
   private static final double MIN_EXPECTED_WINS = 100;
 
   /** A typical clock's error. A correction of a larger error of true time is scored as wrong. */
-  private static final long MAX_TIME_UNCERTAINTY_NS = 10_000;
+  static final long MAX_TIME_UNCERTAINTY_NS = 10_000;
 
   private record Entry(
       int gatewayId, boolean isHealthy, long trueTimeNs, long stampNs, long referenceTimeNs) {}
@@ -37,6 +37,8 @@ final class RaceStatistics {
 
   private final double[] wins;
   private final double[] rawWins;
+  private final double[] referenceWins;
+  private final double[] uncorrectedWins;
   private final double[] expectedWins;
   private long pairCount;
   private long correctCount;
@@ -49,6 +51,8 @@ final class RaceStatistics {
     winStartNs = run.gateways().stream().mapToLong(RaceStatistics::getWinStartNs).toArray();
     wins = new double[winStartNs.length];
     rawWins = new double[winStartNs.length];
+    referenceWins = new double[winStartNs.length];
+    uncorrectedWins = new double[winStartNs.length];
     expectedWins = new double[winStartNs.length];
   }
 
@@ -120,6 +124,22 @@ final class RaceStatistics {
     return ratios;
   }
 
+  /** Returns the gateways that have enough expected wins for a ratio. */
+  List<WinRatioCheck.Wins> listWins() {
+    return getWinRatios().stream()
+        .map(Report.WinRatio::gatewayId)
+        .map(
+            id ->
+                new WinRatioCheck.Wins(
+                    id,
+                    wins[id],
+                    expectedWins[id],
+                    rawWins[id],
+                    referenceWins[id],
+                    uncorrectedWins[id]))
+        .toList();
+  }
+
   List<Double> getWinRatios(IntPredicate gatewayFilter) {
     return getWinRatios().stream()
         .filter(each -> gatewayFilter.test(each.gatewayId()))
@@ -141,7 +161,16 @@ final class RaceStatistics {
     }
     addWin(wins, entries.getFirst(), 1);
     shareWin(rawWins, entries, Entry::stampNs);
+    shareWin(referenceWins, entries, Entry::referenceTimeNs);
     shareWin(expectedWins, entries, Entry::trueTimeNs);
+    for (Entry entry : entries) {
+      if (entries.stream()
+          .allMatch(
+              other ->
+                  other.gatewayId == entry.gatewayId || entry.stampNs < other.referenceTimeNs)) {
+        addWin(uncorrectedWins, entry, 1);
+      }
+    }
   }
 
   private void recordPair(Entry first, Entry second) {

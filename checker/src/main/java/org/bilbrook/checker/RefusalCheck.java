@@ -85,7 +85,6 @@ final class RefusalCheck {
    * Trading also halts while a fault or a stalled host suppresses the reports of every edge relay.
    */
   void finishCheck(HostCapacity capacity) {
-    var seconds = new RunSeconds(run);
     for (Refusal refusal : unexplainedRefusals.values()) {
       if (periods.isImpaired(
           RunDescription.Fault.Impairment.RELAY_REPORTS,
@@ -93,7 +92,7 @@ final class RefusalCheck {
           refusal.outcomeTimeNs() - MIN_RELAY_SILENCE_NS)) {
         continue;
       }
-      if (capacity.getDelayedShare(seconds.getIndex(refusal.trueTimeNs())) >= 1) {
+      if (isSilenceExplained(capacity, refusal)) {
         violations.addUnjudged(
             Violation.HALT,
             "orders were refused as HALTED in the warm-up or a stall; %s",
@@ -111,6 +110,12 @@ final class RefusalCheck {
       violations.addViolation(
           Violation.HALT, "no order was refused as HALTED in %s", halts.get(index));
     }
+  }
+
+  private static boolean isSilenceExplained(HostCapacity capacity, Refusal refusal) {
+    long fromNs = refusal.trueTimeNs() - HALT_TIMEOUT_NS;
+    return !capacity.isObserved(refusal.trueTimeNs())
+        || capacity.getHostDelayNs(fromNs, refusal.outcomeTimeNs()) >= MIN_RELAY_SILENCE_NS;
   }
 
   private void checkHalt(

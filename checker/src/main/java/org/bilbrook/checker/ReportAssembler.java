@@ -2,9 +2,7 @@ package org.bilbrook.checker;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.bilbrook.checker.report.Report;
-import org.jspecify.annotations.Nullable;
 
 /** Turns the finished audits into a {@link Report}. */
 record ReportAssembler(
@@ -17,14 +15,7 @@ record ReportAssembler(
     ClockStatistics clocks,
     LatencyStatistics latency) {
 
-  private static final double MIN_OFFERED_SHARE = 0.99;
-  private static final double MAX_UNJUDGED_REFUSAL_SHARE = 0.05;
-
-  Report assembleReport(
-      long checkedReleaseCount,
-      List<String> failures,
-      HostCapacity capacity,
-      boolean isOverloadAllowed) {
+  Report assembleReport(long checkedReleaseCount, List<String> failures, HostCapacity capacity) {
     long maxOnTimeSpreadNs = deliveries.getSpreads().getMaxOnTimeSpreadNs();
     SpreadStatistics spreads = deliveries.getStatistics();
     double durationS = new RunPeriods(run).toSeconds(run.measurementEndNs());
@@ -33,13 +24,13 @@ record ReportAssembler(
     List<Double> leadsUs = spreads.leads.getMedianLeadsUs();
     return new Report(
         run.scenarioName(),
-        gateways.getOfferedShare(),
+        gateways.getServedShares().getOfferedShare(),
         Math.round(orders.acknowledged() / durationS),
         orders,
         violations.getCounts(),
         violations.getUnjudgedReasons(),
         failures,
-        findVoidReason(isOverloadAllowed),
+        gateways.getServedShares().getVoidReason(),
         feed.getTrueTime().getReportedBoundInversionCount(),
         gateways.getRefusalShare(RunDescription.Gateway::healthy),
         gateways.getMaxHealthyRefusalShare(),
@@ -88,24 +79,6 @@ record ReportAssembler(
             gateways.listHealthyGateways(),
             clocks.getMeanErrors(),
             clocks.getTraces(gateways)));
-  }
-
-  private @Nullable String findVoidReason(boolean isOverloadAllowed) {
-    Double offeredShare = gateways.getOfferedShare();
-    if (offeredShare == null || offeredShare < MIN_OFFERED_SHARE) {
-      return "under 99% of the scheduled orders were submitted";
-    }
-    Double refusalShare =
-        gateways.getRefusalShare(RunDescription.Gateway::healthy, isOverloadAllowed);
-    if (refusalShare != null
-        && refusalShare > MAX_UNJUDGED_REFUSAL_SHARE
-        && Stream.of(Violation.PUNCTUAL_REFUSAL, Violation.HALT)
-            .map(Violation::getKey)
-            .anyMatch(violations.getUnjudgedReasons()::containsKey)) {
-      return "over 5% of the healthy gateways' orders were refused, on a host too busy to judge"
-          + " that";
-    }
-    return null;
   }
 
   private Report.ThreadedClients summarizeThreadedClients() {

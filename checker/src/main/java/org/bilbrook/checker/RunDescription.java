@@ -43,13 +43,15 @@ public record RunDescription(
   /**
    * One gateway's health and clock events.
    *
-   * @param namedByClockEvent whether a flag on this gateway is legitimate
+   * @param namedByClockEvent whether it has a clock event at any time
    * @param undeclaredEventStartNs start of its first undeclared clock event, or {@link #NEVER}
    * @param backdatingStartNs start of its first {@code backdate} event, or {@link #NEVER}
    * @param backdatingEndNs when its backdating has returned to 0 for good, or {@link #NEVER}
    * @param degradations the intervals in which its error exceeds 150 microseconds, in time order
    * @param threaded whether it is the threaded client, in a process of its own
    * @param rateLimit its share of its firm's limit in orders a second, or 0
+   * @param clockEvents when its clock events apply; null derives their start from the other
+   *     components, without an end
    */
   public record Gateway(
       boolean healthy,
@@ -61,7 +63,16 @@ public record RunDescription(
       boolean threaded,
       Role role,
       long rateLimit,
-      InjectedPath path) {
+      InjectedPath path,
+      @Nullable ClockEvents clockEvents) {
+
+    /** The time in which the service must clear the flag and the penalty of a repaired clock. */
+    static final long CLOCK_RECOVERY_DURATION_NS = 10 * RunPeriods.NANOS_PER_SECOND;
+
+    /**
+     * From the start of the first event until the last has restored the clock, or {@link #NEVER}.
+     */
+    public record ClockEvents(long startNs, long endNs) {}
 
     /** An identifier whose submissions were not recorded, so that its records are skipped. */
     public static final Gateway UNRECORDED =
@@ -94,7 +105,8 @@ public record RunDescription(
           threaded,
           role,
           rateLimit,
-          InjectedPath.DIRECT);
+          InjectedPath.DIRECT,
+          null);
     }
 
     /** Describes an embedded client that trades without a rate limit. */
@@ -113,6 +125,21 @@ public record RunDescription(
           false,
           Role.TRADER,
           0);
+    }
+
+    /** Returns whether a clock event, or the recovery from it, overlaps {@code [fromNs, toNs]}. */
+    boolean hasClockEvent(long fromNs, long toNs) {
+      if (!namedByClockEvent) {
+        return false;
+      } else if (clockEvents != null) {
+        return toNs >= clockEvents.startNs()
+            && fromNs - CLOCK_RECOVERY_DURATION_NS <= clockEvents.endNs();
+      }
+      return degradations.isEmpty()
+          || toNs
+              >= Math.min(
+                  Math.min(undeclaredEventStartNs, backdatingStartNs),
+                  degradations.getFirst().startNs());
     }
 
     boolean isBackdatingAt(long trueTimeNs) {

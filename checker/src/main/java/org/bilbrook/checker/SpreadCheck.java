@@ -7,13 +7,15 @@ import org.bilbrook.checker.RunDescription.Fault.Impairment;
 
 /** Checks that the healthy participants receive each batch within the spread target, on time. */
 final class SpreadCheck {
-  // The shares of a second's batches that delays which no counter shows can explain.
-  private static final double SPREAD_TOLERANCE = 0.05;
-  private static final double LATE_MARK_TOLERANCE = 0.25;
+  // The shares of a second's batches that stalls below the counters' resolution can explain.
+  private static final double SPREAD_TOLERANCE = 0.01;
+  private static final double LATE_MARK_TOLERANCE = 0.01;
 
   private final RunDescription run;
   private final RunPeriods periods;
   private final ViolationLog violations;
+  private final HostCapacity capacity;
+  private final int[] participantBySlot;
   private final RunDescription.Participant[] participantsBySlot;
   private final long maxSpreadNs;
   private final MissCounts spreadMisses;
@@ -22,7 +24,10 @@ final class SpreadCheck {
       new Int2ObjectHashMap<>();
   private long maxOnTimeSpreadNs = -1;
 
-  SpreadCheck(RunDescription run, int[] participantBySlot, ViolationLog violations) {
+  SpreadCheck(
+      RunDescription run, int[] participantBySlot, ViolationLog violations, HostCapacity capacity) {
+    this.capacity = capacity;
+    this.participantBySlot = participantBySlot;
     this.run = run;
     this.violations = violations;
     periods = new RunPeriods(run);
@@ -38,55 +43,68 @@ final class SpreadCheck {
   /**
    * Takes a non-empty batch's deliveries by slot.
    *
+   * @param releaseTimeNs in true time, or NEVER if it is unknown
    * @param timesNs NEVER for a missing delivery
    */
-  void checkBatch(long batchNumber, long[] timesNs, boolean[] isLate) {
+  void checkBatch(long batchNumber, long releaseTimeNs, long[] timesNs, boolean[] isLate) {
     checkOnTimeDeliveries(batchNumber, timesNs, isLate);
     long firstNs = NEVER;
     long lastNs = Long.MIN_VALUE;
     boolean hasLateMark = false;
     for (int slot = 0; slot < timesNs.length; slot++) {
-      if (participantsBySlot[slot].healthy() && !isDistant(participantsBySlot[slot])) {
+      if (isJudged(slot)) {
         firstNs = Math.min(firstNs, timesNs[slot]);
         lastNs = Math.max(lastNs, timesNs[slot]);
         hasLateMark |= timesNs[slot] != NEVER && isLate[slot];
       }
     }
-    if (firstNs != NEVER) {
-      boolean isSpreadMissed = lastNs - firstNs > maxSpreadNs;
-      addBatch(spreadMisses, firstNs, isSpreadMissed);
-      addBatch(lateMarks, firstNs, hasLateMark && !isSpreadMissed);
+    if (firstNs == NEVER) {
+      return;
+    }
+    if (lastNs - firstNs > maxSpreadNs) {
+      spreadMisses.addMiss(firstNs, isExempt(firstNs) || isStalled(firstNs, timesNs));
+      lateMarks.addEvent(firstNs, false);
+    } else if (hasLateMark) {
+      spreadMisses.addEvent(firstNs, false);
+      lateMarks.addMiss(
+          firstNs,
+          isExempt(firstNs)
+              || isLateMarkStalled(Math.min(releaseTimeNs, firstNs), timesNs, isLate));
+    } else {
+      spreadMisses.addEvent(firstNs, false);
+      lateMarks.addEvent(firstNs, false);
     }
   }
 
   /** Takes each delivery to a participant that is not healthy, which must become live again. */
-  void checkReturnedParticipant(int participantIndex, long timeNs, boolean isLate) {
+  void checkReturnedParticipant(int participantIndex, long firstNs, long timeNs, boolean isLate) {
     RunDescription.Participant participant = run.participants().get(participantIndex);
     if (!participant.returnTimesNs().isEmpty() && !isDistant(participant)) {
       long recoveredNs =
           participant.returnTimesNs().getLast() + RunDescription.Fault.RECOVERY_DURATION_NS;
-      addBatch(
+      MissCounts counts =
           lateMarksByReturnedParticipant.computeIfAbsent(
-              participantIndex, _ -> new MissCounts(new RunSeconds(run))),
-          timeNs,
-          isLate && timeNs > recoveredNs);
+              participantIndex, _ -> new MissCounts(new RunSeconds(run)));
+      if (isLate && timeNs > recoveredNs) {
+        long delayNs =
+            capacity.getParticipantDelayNs(participantIndex, firstNs, timeNs)
+                + capacity.getHostDelayNs(firstNs, timeNs);
+        counts.addMiss(
+            timeNs, isExempt(timeNs) || delayNs > Math.max(0, timeNs - firstNs - maxSpreadNs));
+      } else {
+        counts.addEvent(timeNs, false);
+      }
     }
   }
 
-  void finishCheck(HostCapacity capacity) {
+  void finishCheck() {
     spreadMisses
-        .computeVerdict(
-            (index, count) ->
-                MissCounts.computeCountWithMargin(
-                    SPREAD_TOLERANCE + capacity.getDelayedShare(index), count))
+        .computeVerdict((_, count) -> MissCounts.computeCountWithMargin(SPREAD_TOLERANCE, count))
         .reportMisses(violations, Violation.SPREAD, capacity, "batches exceeded spread_target");
     MissCounts.Limit lateMarkLimit =
         (index, count) ->
             MissCounts.computeCountWithMargin(
-                LATE_MARK_TOLERANCE
-                    + capacity.getDelayedShare(index)
-                    + capacity.getSlowCommitShare(index),
-                count);
+                LATE_MARK_TOLERANCE + capacity.getSlowCommitShare(index), count);
     lateMarksByReturnedParticipant.forEach(
         (index, counts) ->
             counts
@@ -121,15 +139,53 @@ final class SpreadCheck {
     return participant.injectedRoundTripNs() > run.settings().spreadTargetNs();
   }
 
-  private void addBatch(MissCounts counts, long timeNs, boolean isMiss) {
-    if (isMiss
-        && (periods.isInFaultWindow(timeNs)
-            || periods.isImpaired(Impairment.DELIVERY, timeNs, timeNs)
-            || periods.isImpaired(Impairment.RELAY_REPORTS, timeNs, timeNs))) {
-      counts.addExemptMiss(timeNs);
-    } else {
-      counts.addEvent(timeNs, isMiss);
+  private boolean isJudged(int slot) {
+    return participantsBySlot[slot].healthy() && !isDistant(participantsBySlot[slot]);
+  }
+
+  private boolean isExempt(long timeNs) {
+    return !capacity.isObserved(timeNs)
+        || periods.isInFaultWindow(timeNs)
+        || periods.isImpaired(Impairment.DELIVERY, timeNs, timeNs)
+        || periods.isImpaired(Impairment.RELAY_REPORTS, timeNs, timeNs);
+  }
+
+  /**
+   * Returns whether, without the stalls of the hosts and of its own thread, each participant can
+   * have had the batch within the target from {@code startNs}.
+   */
+  private boolean isStalled(long startNs, long[] timesNs) {
+    long maxExcessNs = 0;
+    long excessEndNs = startNs;
+    for (int slot = 0; slot < timesNs.length; slot++) {
+      long timeNs = timesNs[slot];
+      if (isJudged(slot) && timeNs - startNs > maxSpreadNs) {
+        long excessNs =
+            timeNs
+                - startNs
+                - maxSpreadNs
+                - capacity.getParticipantDelayNs(participantBySlot[slot], startNs, timeNs);
+        if (excessNs > maxExcessNs) {
+          maxExcessNs = excessNs;
+          excessEndNs = timeNs;
+        }
+      }
     }
+    return maxExcessNs <= capacity.getHostDelayNs(startNs, excessEndNs);
+  }
+
+  /** A client also marks a delivery that it cannot prove punctual, which any stall can cause. */
+  private boolean isLateMarkStalled(long releaseTimeNs, long[] timesNs, boolean[] isLate) {
+    for (int slot = 0; slot < timesNs.length; slot++) {
+      if (isJudged(slot)
+          && isLate[slot]
+          && capacity.getParticipantDelayNs(participantBySlot[slot], releaseTimeNs, timesNs[slot])
+              == 0
+          && capacity.getHostDelayNs(releaseTimeNs, timesNs[slot]) == 0) {
+        return false;
+      }
+    }
+    return isStalled(releaseTimeNs, timesNs);
   }
 
   /** A stall or a fault must cause a late mark, so neither is an exemption here. */

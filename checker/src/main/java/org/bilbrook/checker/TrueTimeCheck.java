@@ -1,6 +1,7 @@
 package org.bilbrook.checker;
 
 import java.util.Arrays;
+import java.util.Locale;
 
 /** Checks that orders further apart than their bounds are in true order. */
 final class TrueTimeCheck {
@@ -13,22 +14,26 @@ final class TrueTimeCheck {
   private final InversionCounter declaredWithExempt = new InversionCounter();
   private final InversionCounter reported = new InversionCounter();
 
-  private final boolean[] hasGoodClock;
+  private final RunDescription.Gateway[] gateways;
+  private final RunSeconds seconds;
+  private final HostCapacity capacity;
   private final MissCounts goodClockInversions;
   private long maxGoodClockStartNs = Long.MIN_VALUE;
+  private final SequencedOrder latestGoodClockOrder = new SequencedOrder();
+  private long maxExcessNs;
+  private String worstInversion = "";
 
   /** The order with the latest start of its declared interval, to describe a violation. */
   private final SequencedOrder latest = new SequencedOrder();
 
-  TrueTimeCheck(RunDescription run, ViolationLog violations) {
+  TrueTimeCheck(RunDescription run, ViolationLog violations, HostCapacity capacity) {
+    this.capacity = capacity;
     this.periods = new RunPeriods(run);
     this.violations = violations;
     uncertaintyNs = run.timeUncertaintyNs();
-    goodClockInversions = new MissCounts(new RunSeconds(run));
-    hasGoodClock = new boolean[run.gateways().size()];
-    for (int gatewayId = 0; gatewayId < hasGoodClock.length; gatewayId++) {
-      hasGoodClock[gatewayId] = !run.gateways().get(gatewayId).namedByClockEvent();
-    }
+    seconds = new RunSeconds(run);
+    goodClockInversions = new MissCounts(seconds);
+    gateways = run.gateways().toArray(RunDescription.Gateway[]::new);
     misreportingStartNs =
         run.gateways().stream()
             .mapToLong(each -> Math.min(each.undeclaredEventStartNs(), each.backdatingStartNs()))
@@ -61,32 +66,55 @@ final class TrueTimeCheck {
         && Math.abs(order.stampNs - trueTimeNs) <= order.reportedBoundNs) {
       reported.addInterval(
           trueTimeNs - order.reportedBoundNs, trueTimeNs + order.reportedBoundNs + uncertaintyNs);
-      if (hasGoodClock[order.gatewayId] && order.reportedBoundNs > 0) {
-        checkReportedBound(trueTimeNs, order.reportedBoundNs);
+      if (order.reportedBoundNs > 0
+          && !gateways[order.gatewayId].hasClockEvent(trueTimeNs, trueTimeNs)) {
+        checkReportedBound(order);
       }
     }
   }
 
-  void finishCheck(HostCapacity capacity) {
+  void finishCheck() {
     goodClockInversions
-        .computeVerdict((index, count) -> capacity.hasCapacity(index) ? 0 : count)
+        .computeVerdict((_, _) -> 0)
         .reportMisses(
             violations,
             Violation.REPORTED_BOUND,
             capacity,
-            "orders of good clocks follow one that is later by more than both reported bounds");
+            "orders of good clocks follow one that is later by more than both reported bounds"
+                + worstInversion);
   }
 
-  private void checkReportedBound(long trueTimeNs, long boundNs) {
+  private void checkReportedBound(SequencedOrder order) {
+    long trueTimeNs = order.trueTimeNs;
+    long boundNs = order.reportedBoundNs;
     boolean isInverted = trueTimeNs + boundNs + uncertaintyNs < maxGoodClockStartNs;
-    maxGoodClockStartNs = Math.max(maxGoodClockStartNs, trueTimeNs - boundNs);
-    if (isInverted
-        && periods.isImpaired(
-            RunDescription.Fault.Impairment.ORDER_ENTRY, trueTimeNs, trueTimeNs)) {
-      goodClockInversions.addExemptMiss(trueTimeNs);
+    if (isInverted) {
+      goodClockInversions.addMiss(trueTimeNs, isInversionExplained(order.gatewayId, trueTimeNs));
+      long excessNs = maxGoodClockStartNs - trueTimeNs - boundNs;
+      if (excessNs > maxExcessNs) {
+        maxExcessNs = excessNs;
+        worstInversion =
+            String.format(
+                Locale.ROOT,
+                ", most at %.3f s, where %s precedes %s",
+                periods.toSeconds(trueTimeNs),
+                describeOrder(latestGoodClockOrder),
+                describeOrder(order));
+      }
     } else {
-      goodClockInversions.addEvent(trueTimeNs, isInverted);
+      goodClockInversions.addEvent(trueTimeNs, false);
     }
+    if (trueTimeNs - boundNs > maxGoodClockStartNs) {
+      maxGoodClockStartNs = trueTimeNs - boundNs;
+      copyOrder(order, latestGoodClockOrder);
+    }
+  }
+
+  private boolean isInversionExplained(int gatewayId, long trueTimeNs) {
+    int secondIndex = seconds.getIndex(trueTimeNs);
+    return periods.isImpaired(RunDescription.Fault.Impairment.ORDER_ENTRY, trueTimeNs, trueTimeNs)
+        || !capacity.hasCapacity(secondIndex, gatewayId)
+        || !capacity.hasCapacity(secondIndex, latestGoodClockOrder.gatewayId);
   }
 
   private void checkDeclaredBound(SequencedOrder order, long startNs, long endNs) {
@@ -103,13 +131,19 @@ final class TrueTimeCheck {
           latest.trueTimeNs - order.trueTimeNs);
     }
     if (isLatest) {
-      latest.sequence = order.sequence;
-      latest.gatewayId = order.gatewayId;
-      latest.trueTimeNs = order.trueTimeNs;
-      latest.correctedNs = order.correctedNs;
-      latest.penaltyNs = order.penaltyNs;
-      latest.declaredBoundNs = order.declaredBoundNs;
+      copyOrder(order, latest);
     }
+  }
+
+  private static void copyOrder(SequencedOrder source, SequencedOrder target) {
+    target.sequence = source.sequence;
+    target.gatewayId = source.gatewayId;
+    target.trueTimeNs = source.trueTimeNs;
+    target.stampNs = source.stampNs;
+    target.correctedNs = source.correctedNs;
+    target.penaltyNs = source.penaltyNs;
+    target.reportedBoundNs = source.reportedBoundNs;
+    target.declaredBoundNs = source.declaredBoundNs;
   }
 
   private static String describeOrder(SequencedOrder order) {
@@ -117,11 +151,15 @@ final class TrueTimeCheck {
         + order.sequence
         + " (gateway "
         + order.gatewayId
-        + ", corrected - true "
+        + ", stamp - true "
+        + (order.stampNs - order.trueTimeNs)
+        + " ns, corrected - true "
         + (order.correctedNs - order.trueTimeNs)
         + " ns, penalty "
         + order.penaltyNs
-        + " ns, bound "
+        + " ns, reported bound "
+        + order.reportedBoundNs
+        + " ns, declared bound "
         + order.declaredBoundNs
         + " ns)";
   }

@@ -56,7 +56,9 @@ enum Violation {
   /**
    * Good clocks' orders are against true time although further apart than their reported bounds.
    */
-  REPORTED_BOUND;
+  REPORTED_BOUND,
+  /** A gateway wins far more or fewer races than its clock's error explains. */
+  WIN_RATIO;
 
   String getKey() {
     return name().toLowerCase(Locale.ROOT);

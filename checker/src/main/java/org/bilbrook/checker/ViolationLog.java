@@ -61,6 +61,22 @@ final class ViolationLog {
     return reasonsByKey;
   }
 
+  /** Turns the violations of {@code keys} into reasons why those promises are not judged. */
+  synchronized void withdrawViolations(Set<String> keys) {
+    for (Violation violation : Violation.values()) {
+      List<String> descriptions =
+          keys.contains(violation.getKey()) ? examples.remove(violation.getKey()) : null;
+      if (descriptions != null) {
+        counts.remove(violation);
+        unjudgedReasons.put(violation, new LinkedHashSet<>(descriptions));
+      }
+    }
+  }
+
+  synchronized boolean isUnjudged(Violation violation) {
+    return unjudgedReasons.containsKey(violation);
+  }
+
   synchronized Map<String, Long> getCounts() {
     Map<String, Long> countByKey = new LinkedHashMap<>();
     for (Violation violation : Violation.values()) {

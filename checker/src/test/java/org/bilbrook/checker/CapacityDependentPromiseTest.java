@@ -48,7 +48,7 @@ class CapacityDependentPromiseTest {
     }
     assertBroken("spread");
 
-    history.hostDelays.add(new HostDelay(START_NS, START_NS + 10 * SECOND, 0, 0.5));
+    history.hostDelays.add(new HostDelay(START_NS, START_NS + 10 * SECOND, 0, 0.5, List.of()));
 
     assertUnjudged("spread");
   }
@@ -64,10 +64,10 @@ class CapacityDependentPromiseTest {
   }
 
   @Test
-  void stallExplainsOnlyItsOwnTimeAndShare() {
+  void stallExplainsOnlyItsOwnTimeAndLength() {
     delayLastParticipant(history.batches, 3 * MS);
     stallHost(0, 5, 1);
-    stallHost(5, 10, 0.3);
+    stallHost(5, 10, 0.09);
 
     assertBroken("spread");
   }
@@ -119,12 +119,12 @@ class CapacityDependentPromiseTest {
     refuseOrders(reason, order -> order.gatewaySequence % 10 == 0);
 
     assertBroken(expectedKey);
-    stallHost(0, 10, 0.5);
+    stallHost(-2, 10, 0.6);
     assertVoid(expectedKey);
   }
 
   @Test
-  void reportsOverloadedOnlyWithoutBacklog() {
+  void reportsOverloadedUnlessLoadIsExcessiveAndBacklogExists() {
     refuseOrders("OVERLOADED", order -> order.gatewaySequence % 10 == 0);
     assertBroken("punctual_refusal");
 
@@ -135,7 +135,11 @@ class CapacityDependentPromiseTest {
 
     history.orders.forEach(order -> order.outcomeTimeNs += 30 * MS);
 
-    assertVoid("punctual_refusal");
+    assertBroken("punctual_refusal");
+
+    history.isOverloadAllowed = true;
+
+    assertUnjudged("punctual_refusal");
   }
 
   @Test
@@ -260,7 +264,8 @@ class CapacityDependentPromiseTest {
                 false,
                 RunDescription.Gateway.Role.TRADER,
                 0,
-                path));
+                path,
+                null));
     for (Order order : history.orders) {
       order.reportedBoundNs = reportedBoundNs;
       order.declaredBoundNs = maxBoundNs;
@@ -342,8 +347,7 @@ class CapacityDependentPromiseTest {
   }
 
   private void stallHost(int startSecond, int endSecond, double share) {
-    history.hostDelays.add(
-        new HostDelay(START_NS + startSecond * SECOND, START_NS + endSecond * SECOND, share, 0));
+    history.stallHost(startSecond, endSecond, share);
   }
 
   private void assertBrokenUnlessHostStalls(String key) {

@@ -108,6 +108,8 @@ final class History {
 
   final NavigableMap<Long, Long> marketTimeLeadsNs = new TreeMap<>();
   boolean isOverloadAllowed;
+  boolean isSpeedJudged = true;
+  boolean hasOneParticipantThread;
   String refusalReason = "WINDOW_CLOSED";
   final List<HostDelay> hostDelays = new ArrayList<>();
   private final long[] nextGatewaySequences = new long[GATEWAY_COUNT];
@@ -177,6 +179,18 @@ final class History {
     return this;
   }
 
+  /** Stalls the host for {@code share} of every 10 ms. */
+  void stallHost(int startSecond, int endSecond, double share) {
+    long startNs = START_NS + startSecond * SECOND;
+    long endNs = START_NS + endSecond * SECOND;
+    List<Stall> stalls = new ArrayList<>();
+    for (long timeNs = startNs; timeNs < endNs; timeNs += 10 * MS) {
+      stalls.add(new Stall(timeNs, timeNs + 10 * MS - 1, (long) (share * 10 * MS)));
+    }
+    hostDelays.add(
+        new HostDelay(startNs, endNs, share, 0, List.of(HostDelay.Source.forHost("host", stalls))));
+  }
+
   RunDescription describeRun() {
     return new RunDescription(
         "test",
@@ -194,11 +208,16 @@ final class History {
 
   Report checkHistory() {
     try (var checker = new PromiseChecker(describeRun(), sampleFile)) {
-      recordFeed(checker.getFeedRecorder(), checker.createDeliveryRecorder());
+      checker.addHostDelays(hostDelays);
+      checker.setSpeedJudged(isSpeedJudged);
+      var recorders = new DeliveryRecorder[PARTICIPANT_COUNT];
+      boolean isShared = hasOneParticipantThread || exactChecks != null;
+      Arrays.setAll(
+          recorders, i -> isShared && i > 0 ? recorders[0] : checker.createDeliveryRecorder());
+      recordFeed(checker.getFeedRecorder(), recorders);
       recordGateways(checker.createGatewayRecorder());
       checker.setMarketTimeLeadsNs(marketTimeLeadsNs);
       checker.setOverloadAllowed(isOverloadAllowed);
-      checker.addHostDelays(hostDelays);
       return checker.finish();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -240,7 +259,7 @@ final class History {
     eventsAfterOrders.accept(recorder);
   }
 
-  private void recordFeed(FeedRecorder feed, DeliveryRecorder recorder) {
+  private void recordFeed(FeedRecorder feed, DeliveryRecorder[] recorders) {
     var buffer = new UnsafeBuffer(new byte[1 << 20]);
     var payload = new UnsafeBuffer(new byte[1024]);
     orders.forEach(order -> order.sequence = 0);
@@ -287,12 +306,12 @@ final class History {
           buffer, 0, batch.epoch, previousHash + batch.previousHashError);
       previousHash = new BatchView().wrap(buffer, 0, writer.getLength()).computeHash();
       feed.onBatch(buffer, 0, writer.getLength(), number);
-      recordDeliveries(recorder, batch, number, firstSequence);
+      recordDeliveries(recorders, batch, number, firstSequence);
     }
   }
 
   private void recordDeliveries(
-      DeliveryRecorder recorder, Batch batch, long number, long firstSequence) {
+      DeliveryRecorder[] recorders, Batch batch, long number, long firstSequence) {
     for (int i = PARTICIPANT_COUNT - 1; i >= 0; i--) {
       Delivery delivery = batch.deliveries[i];
       var event = new DeliveryEvent();
@@ -308,7 +327,7 @@ final class History {
       event.firstPairProbabilityPpb = delivery.probabilityPpb;
       event.timeNs = delivery.timeNs;
       for (int copy = 0; copy < delivery.copyCount; copy++) {
-        recorder.onDelivered(event);
+        recorders[i].onDelivered(event);
       }
     }
   }

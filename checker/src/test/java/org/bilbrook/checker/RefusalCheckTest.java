@@ -172,7 +172,7 @@ class RefusalCheckTest {
           (timeMs + 1) * MILLISECOND_NS,
           reason == null ? null : reason.name());
     }
-    check.finishCheck(new HostCapacity(describeRun(0, List.of()), List.of()));
+    check.finishCheck(new HostCapacity(describeRun(0, List.of())));
     return violations.getExamples().keySet();
   }
 }

@@ -269,7 +269,8 @@ class ReportFiguresTest {
   }
 
   @Test
-  void declaresRunVoidBelow99PercentOffered() {
+  void declaresStalledRunVoidBelow99PercentOffered() {
+    history.stallHost(0, 10, 1);
     history.addRegularBatches(13, 0);
     history.eventsAfterOrders = recorder -> recorder.onNotSubmitted(0, START_NS);
     assertFalse(history.checkHistory().isVoid());

@@ -57,8 +57,7 @@ class UnservedRunTest {
   }
 
   private void refuseLastBatchesOnBusyHost(int batchCount) {
-    history.hostDelays.add(
-        new HostDelay(History.START_NS, History.START_NS + 10 * History.SECOND, 1, 0));
+    history.stallHost(0, 10, 1);
     for (int index = 0; index < batchCount; index++) {
       history.batches.removeLast().orders.forEach(order -> order.outcome = History.Outcome.REFUSED);
     }

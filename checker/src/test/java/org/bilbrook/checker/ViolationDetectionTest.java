@@ -210,7 +210,8 @@ class ViolationDetectionTest {
             false,
             Role.TRADER,
             0,
-            new InjectedPath(0, 0, 0, List.of(delay))));
+            new InjectedPath(0, 0, 0, List.of(delay)),
+            null));
   }
 
   @Test
@@ -376,7 +377,8 @@ class ViolationDetectionTest {
             false,
             Role.TRADER,
             0,
-            InjectedPath.DIRECT));
+            InjectedPath.DIRECT,
+            null));
     releaseEarlyStamp(SECOND);
     releaseEarlyStamp(2 * SECOND);
     releaseEarlyStamp(3 * SECOND);

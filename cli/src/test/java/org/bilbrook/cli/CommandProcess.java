@@ -75,8 +75,12 @@ public final class CommandProcess implements AutoCloseable {
 
   public void assertExitStatus(int expectedStatus, Supplier<String> failureMessage)
       throws InterruptedException {
-    assertTrue(process.waitFor(EXIT_TIMEOUT_MINUTES, TimeUnit.MINUTES), failureMessage);
+    awaitExit(failureMessage);
     assertEquals(expectedStatus, process.exitValue(), failureMessage);
+  }
+
+  public void awaitExit(Supplier<String> failureMessage) throws InterruptedException {
+    assertTrue(process.waitFor(EXIT_TIMEOUT_MINUTES, TimeUnit.MINUTES), failureMessage);
   }
 
   @Override

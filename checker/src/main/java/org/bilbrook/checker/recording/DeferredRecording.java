@@ -7,6 +7,7 @@ import java.nio.channels.WritableByteChannel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -15,37 +16,53 @@ import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.checker.EventQueue;
 import org.bilbrook.checker.RunRecorder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a run's encoded events in memory, and replays them into the checker after the load, so that
- * the checker takes no CPU time from the measured processes. Once the events exceed the memory
- * limit, the oldest are replayed during the load. See journal/deferred-check.md.
+ * Holds a run's encoded events in memory, and replays them into the checker after a delay or after
+ * the load, when the checker takes no CPU time from the measured processes. Events beyond the
+ * memory limit are replayed at once. See journal/deferred-check.md.
  */
 public final class DeferredRecording implements AutoCloseable {
   static final int CHUNK_LENGTH = 2 * RecordingWriter.BLOCK_CAPACITY;
 
-  /** A block's header has the index of its recording and its length. */
-  private static final int HEADER_LENGTH = 2 * Integer.BYTES;
+  /** A block's header has the index of its recording, its length and its time of arrival. */
+  private static final int TIME_OFFSET = 2 * Integer.BYTES;
+
+  private static final int HEADER_LENGTH = TIME_OFFSET + Long.BYTES;
 
   /** Chunks beyond the limit, which absorb a pause of the checker. */
   private static final int SPARE_CHUNK_COUNT = 32;
 
   private static final long IDLE_PARK_NS = 10_000_000;
 
-  private final RunRecorder target;
+  private final NanoClock clock;
   private final int maxDeferredChunkCount;
   private final EventQueue blocks;
   private final List<String> recordingNames = new CopyOnWriteArrayList<>();
   private final RecordingSet recordings;
-  private final FutureTask<Boolean> replay = new FutureTask<>(this::replayBlocks);
+  private @Nullable FutureTask<Boolean> replay;
   private volatile boolean isInputComplete;
+  private volatile int maxUsedChunkCount;
 
-  /** {@code target} is called only after {@link #finish}, or above {@code maxDeferredBytes}. */
-  public DeferredRecording(RunRecorder target, NanoClock clock, long maxDeferredBytes) {
-    this.target = target;
+  /**
+   * Touches {@code reservedBytes} of memory now, since a virtual machine can take longer for that
+   * than the load does to fill it.
+   */
+  public DeferredRecording(NanoClock clock, long maxDeferredBytes, long reservedBytes) {
+    this.clock = clock;
     maxDeferredChunkCount = Math.clamp(maxDeferredBytes / CHUNK_LENGTH, 1, 1 << 20);
     blocks = new EventQueue(CHUNK_LENGTH, maxDeferredChunkCount + SPARE_CHUNK_COUNT);
+    blocks.reserveMemory(reservedBytes);
     recordings = new RecordingSet(this::openRecording, clock, true);
+  }
+
+  /**
+   * {@code target} gets each event after {@code delayNs}, at the memory limit, or in {@link
+   * #finish}.
+   */
+  public void startReplay(RunRecorder target, long delayNs) {
+    replay = new FutureTask<>(() -> replayBlocks(target, delayNs));
     Thread.ofPlatform().name("recording-replay").daemon().start(replay);
   }
 
@@ -62,15 +79,22 @@ public final class DeferredRecording implements AutoCloseable {
     recordings.finish();
     isInputComplete = true;
     try {
-      return replay.get();
+      return Objects.requireNonNull(replay).get();
     } catch (ExecutionException e) {
       throw new IOException("cannot replay a recording", e.getCause());
     }
   }
 
+  /** Returns the most memory that events have occupied while they waited for their replay. */
+  public long getMaxUsedBytes() {
+    return (long) maxUsedChunkCount * CHUNK_LENGTH;
+  }
+
   @Override
   public void close() {
-    replay.cancel(true);
+    if (replay != null) {
+      replay.cancel(true);
+    }
     blocks.abandon();
     recordings.close();
   }
@@ -81,7 +105,7 @@ public final class DeferredRecording implements AutoCloseable {
   }
 
   /** Blocks are replayed in the order of their arrival, which merges the recordings by time. */
-  private boolean replayBlocks() throws IOException {
+  private boolean replayBlocks(RunRecorder target, long delayNs) throws IOException {
     EventQueue.Consumer consumer = blocks.getConsumer();
     Map<Integer, RecordingReader> readersByIndex = new HashMap<>();
     var input = new BlockInput();
@@ -89,9 +113,18 @@ public final class DeferredRecording implements AutoCloseable {
     try {
       while (!Thread.currentThread().isInterrupted()) {
         boolean wasInputComplete = isInputComplete;
-        boolean isDue = wasInputComplete || consumer.getUsedChunkCount() > maxDeferredChunkCount;
-        if (isDue && consumer.hasEvent()) {
-          hasExceededLimit |= !wasInputComplete;
+        int usedChunkCount = consumer.getUsedChunkCount();
+        if (usedChunkCount > maxUsedChunkCount) {
+          maxUsedChunkCount = usedChunkCount;
+        }
+        boolean isFull = usedChunkCount > maxDeferredChunkCount;
+        if (consumer.hasEvent()
+            && (wasInputComplete
+                || isFull
+                || clock.nanoTime()
+                        - consumer.getBuffer().getLong(consumer.getOffset() + TIME_OFFSET)
+                    >= delayNs)) {
+          hasExceededLimit |= isFull && !wasInputComplete;
           UnsafeBuffer buffer = consumer.getBuffer();
           int index = buffer.getInt(consumer.getOffset());
           int length = buffer.getInt(consumer.getOffset() + Integer.BYTES);
@@ -131,6 +164,7 @@ public final class DeferredRecording implements AutoCloseable {
       int offset = producer.claim(HEADER_LENGTH + length);
       producer.getBuffer().putInt(offset, recordingIndex);
       producer.getBuffer().putInt(offset + Integer.BYTES, length);
+      producer.getBuffer().putLong(offset + TIME_OFFSET, clock.nanoTime());
       producer.getBuffer().putBytes(offset + HEADER_LENGTH, block, length);
       producer.publish();
       return length;

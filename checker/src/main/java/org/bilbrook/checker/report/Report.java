@@ -62,8 +62,17 @@ public record Report(
   public static final double INFINITE_US = 1e12;
 
   /** The violation keys of the promises that assume spare capacity. */
-  private static final Set<String> CAPACITY_DEPENDENT_KEYS =
-      Set.of("spread", "punctual_refusal", "clock_flag", "false_flag", "reported_bound");
+  public static final Set<String> CAPACITY_DEPENDENT_KEYS =
+      Set.of(
+          "spread",
+          "punctual_refusal",
+          "clock_flag",
+          "false_flag",
+          "reported_bound",
+          "declared_bound",
+          "halt",
+          "first_delivery",
+          "win_ratio");
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

@@ -16,6 +16,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -58,7 +61,8 @@ class RecordingSetTest {
     recordEvents(expected);
     var actual = new CallLog();
 
-    try (var recording = new DeferredRecording(actual, () -> nowNs += 1_000_000, 1 << 30)) {
+    try (var recording = new DeferredRecording(() -> nowNs += 1_000_000, 1 << 30, 0)) {
+      recording.startReplay(actual, Long.MAX_VALUE);
       recordEvents(recording.getRecorder());
 
       assertEquals(List.of(), actual.calls);
@@ -81,7 +85,8 @@ class RecordingSetTest {
           }
         };
 
-    try (var recording = new DeferredRecording(target, () -> 0, DeferredRecording.CHUNK_LENGTH)) {
+    try (var recording = new DeferredRecording(() -> 0, DeferredRecording.CHUNK_LENGTH, 0)) {
+      recording.startReplay(target, Long.MAX_VALUE);
       for (long digest = 0; digest < batchCount; digest++) {
         recording.getRecorder().getFeedRecorder().onBatch(batch, 0, batch.capacity(), digest);
       }
@@ -89,6 +94,30 @@ class RecordingSetTest {
       assertTrue(recording.finish());
     }
     assertEquals(LongStream.range(0, batchCount).boxed().toList(), digests);
+  }
+
+  @Test
+  void replaysEventsAfterTheDelayFarBelowTheMemoryLimit() throws Exception {
+    var clockNs = new AtomicLong();
+    var firstDigest = new CompletableFuture<Long>();
+    var target =
+        new CallLog() {
+          @Override
+          public FeedRecorder getFeedRecorder() {
+            return (_, _, _, digest) -> firstDigest.complete(digest);
+          }
+        };
+    var batch = new UnsafeBuffer(new byte[200_000]);
+
+    try (var recording = new DeferredRecording(() -> clockNs.addAndGet(1000), 1 << 30, 1 << 24)) {
+      recording.startReplay(target, 10_000);
+      for (long digest = 7; digest < 10; digest++) {
+        recording.getRecorder().getFeedRecorder().onBatch(batch, 0, batch.capacity(), digest);
+      }
+
+      assertEquals(7, firstDigest.get(1, TimeUnit.MINUTES));
+      assertFalse(recording.finish());
+    }
   }
 
   @Test
@@ -102,7 +131,8 @@ class RecordingSetTest {
           }
         };
 
-    try (var recording = new DeferredRecording(target, () -> 0, DeferredRecording.CHUNK_LENGTH)) {
+    try (var recording = new DeferredRecording(() -> 0, DeferredRecording.CHUNK_LENGTH, 0)) {
+      recording.startReplay(target, Long.MAX_VALUE);
       recordEvents(recording.getRecorder());
 
       assertEquals(failure, assertThrows(IOException.class, recording::finish).getCause());

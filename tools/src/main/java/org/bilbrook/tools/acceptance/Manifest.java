@@ -51,9 +51,9 @@ public record Manifest(
   /** Replays the recordings in {@code directory} into the checker; needs no cluster. */
   public Report checkRecord(Path directory) throws IOException, InterruptedException {
     try (var checker = PromiseChecker.createForReplay(run)) {
+      checker.addHostDelays(hostDelays);
       RecordingSet.replayRecordings(fileNames.stream().map(directory::resolve).toList(), checker);
       failures.forEach(checker::reportFailure);
-      checker.addHostDelays(hostDelays);
       return checker.finish();
     }
   }

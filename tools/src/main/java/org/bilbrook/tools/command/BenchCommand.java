@@ -44,7 +44,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--allow-overload",
       description =
-          "The load exceeds this machine on purpose, so OVERLOADED does not void the run.")
+          "The load exceeds this machine on purpose, so OVERLOADED does not fail the run.")
   private boolean isOverloadAllowed;
 
   @Option(names = "--gateway-threads", paramLabel = "N", description = "Default: from the load.")
@@ -71,7 +71,8 @@ final class BenchCommand implements Callable<Integer> {
             keptDirectory,
             this::overrideLayout,
             settings,
-            isOverloadAllowed);
+            isOverloadAllowed,
+            true);
     var run = new LocalRun(scenarioOptions.readScenario(), options, output);
     return reportOptions.runAndReport(run::run, output);
   }

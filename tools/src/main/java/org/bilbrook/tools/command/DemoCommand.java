@@ -38,7 +38,7 @@ final class DemoCommand implements Callable<Integer> {
             scenario.participants().count()));
     var options =
         new RunOptions(
-            reportOptions.getSampleFile(), null, UnaryOperator.identity(), Map.of(), false);
+            reportOptions.getSampleFile(), null, UnaryOperator.identity(), Map.of(), false, false);
     return reportOptions.runAndReport(new LocalRun(scenario, options, output)::run, output);
   }
 }

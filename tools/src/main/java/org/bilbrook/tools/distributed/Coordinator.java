@@ -199,11 +199,11 @@ public final class Coordinator {
         new RunDescriptionBuilder(workload, plan)
             .describeRun(RunDescriptionBuilder.readSettings(cluster), 0, uncertaintyNs);
     try (var checker = new PromiseChecker(description, sampleFile)) {
+      uploads.forEach(upload -> checker.addHostDelays(upload.summary().hostDelays()));
       RecordingSet.replayRecordings(
           uploads.stream().flatMap(upload -> upload.files().stream()).toList(), checker);
       uploads.forEach(upload -> upload.summary().failures().forEach(checker::reportFailure));
       failures.forEach(checker::reportFailure);
-      uploads.forEach(upload -> checker.addHostDelays(upload.summary().hostDelays()));
       List<String> lines = new ArrayList<>();
       Map<String, HostReport> hosts = new LinkedHashMap<>();
       for (Upload upload : uploads.stream().sorted(Comparator.comparing(Upload::host)).toList()) {

@@ -17,13 +17,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.checker.DeliveryRecorder;
 import org.bilbrook.checker.GatewayRecorder;
+import org.bilbrook.checker.HostDelay;
 import org.bilbrook.checker.RunRecorder;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.Endpoint;
@@ -256,10 +256,26 @@ public final class LoadGenerator implements AutoCloseable {
     return total;
   }
 
-  /** Returns, by thread name, for how long each load thread has lagged behind its clients. */
-  public Map<String, Long> getLagNsByThread() {
-    return Stream.concat(gatewayThreads.stream(), participantThreads.stream())
-        .collect(Collectors.toMap(LoadThread::getName, LoadThread::getLagNs));
+  /** Returns each load thread's stalls since the previous call, named with {@code namePrefix}. */
+  public List<HostDelay.Source> takeStalls(String namePrefix) {
+    return Stream.<LoadThread<?>>concat(gatewayThreads.stream(), participantThreads.stream())
+        .map(
+            thread ->
+                new HostDelay.Source(
+                    namePrefix + thread.getName(),
+                    toServiceIds(listIndexes(gatewayPlacements, thread)),
+                    listIndexes(participantPlacements, thread),
+                    thread.takeStalls()))
+        .toList();
+  }
+
+  /** Converts gateways' ranks to the identifiers that the checker knows them by. */
+  public List<Integer> toServiceIds(List<Integer> ranks) {
+    return ranks.stream().map(workload::getServiceId).toList();
+  }
+
+  public ThreadedClients getThreadedClients() {
+    return threadedClients;
   }
 
   /** Returns the name of the thread that drives a client of this process. */
@@ -282,6 +298,14 @@ public final class LoadGenerator implements AutoCloseable {
     CloseHelper.closeAll(gatewayThreads);
     CloseHelper.closeAll(participantThreads);
     threadedClients.close();
+  }
+
+  private static List<Integer> listIndexes(
+      Map<Integer, Placement> placements, LoadThread<?> thread) {
+    return placements.entrySet().stream()
+        .filter(entry -> entry.getValue().thread().equals(thread))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private @Nullable Placement findPlacement(Fault.Target target, int clientIndex) {

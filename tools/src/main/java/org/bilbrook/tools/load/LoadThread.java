@@ -2,11 +2,11 @@ package org.bilbrook.tools.load;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
+import org.bilbrook.checker.Stall;
 import org.bilbrook.transport.EventLoop;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.ScheduledAgent;
@@ -24,7 +24,7 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
   /** Half of the default {@code slack}, by which a frame may be late. */
   private static final long MAX_LATENESS_NS = 500_000;
 
-  private final AtomicLong lagNs = new AtomicLong();
+  private final StallTracker stalls = new StallTracker();
   private final ThreadContext context;
   private final List<C> clients;
   private final EventLoop eventLoop;
@@ -60,9 +60,9 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     return eventLoop.getName();
   }
 
-  /** Returns the total duration of the duty cycles that were long or left a client overdue. */
-  long getLagNs() {
-    return lagNs.get();
+  /** Returns the times since the previous call at which this thread kept its clients waiting. */
+  List<Stall> takeStalls() {
+    return stalls.takeStalls();
   }
 
   /** Sets the action that publishes recorded events. */
@@ -99,7 +99,13 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     /** Compact, because visiting each idle client would take microseconds of cache misses. */
     private final long[] dueTimesNs = new long[clientArray.length];
 
+    /** Participants have no due times: their input waits for as long as the thread stays busy. */
+    private final boolean isInputDriven =
+        clients.stream().anyMatch(SimulatedParticipant.class::isInstance);
+
     private long cycleStartNs = context.getTrueClock().nanoTime();
+    private long busyStartNs = cycleStartNs;
+    private boolean hasHadInput;
 
     /** How much longer than {@link #IDLE_TIMEOUT_NS} this cycle may have blocked. */
     private long extraTimeoutNs;
@@ -117,31 +123,35 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
     /** A woken client follows the overdue ones, which events for others would otherwise starve. */
     private void wakeClient(int index) {
       dueTimesNs[index] = Math.min(dueTimesNs[index], cycleStartNs);
+      if (extraTimeoutNs > 0) {
+        extraTimeoutNs = Math.min(extraTimeoutNs, context.getTrueClock().nanoTime() - cycleStartNs);
+      }
+      hasHadInput = true;
     }
 
     @Override
     public int doWork() {
       int workCount = context.getTimerQueue().runDueTimers();
       long nowNs = context.getTrueClock().nanoTime();
-      long cycleDurationNs = Math.max(0, nowNs - cycleStartNs - extraTimeoutNs);
+      measureCycle(nowNs);
       cycleStartNs = nowNs;
-      boolean isLagging = cycleDurationNs > MAX_CYCLE_DURATION_NS;
       int sendCount = 0;
       for (int count = dueTimesNs.length; count > 0 && sendCount < MAX_SENDS_PER_POLL; count--) {
         int index = findEarliestIndex();
         if (dueTimesNs[index] > nowNs) {
           break;
         }
-        isLagging |= dueTimesNs[index] != 0 && nowNs - dueTimesNs[index] > MAX_LATENESS_NS;
+        if (!isInputDriven
+            && dueTimesNs[index] != 0
+            && nowNs - dueTimesNs[index] > MAX_LATENESS_NS) {
+          stalls.recordDelay(dueTimesNs[index], nowNs);
+        }
         SimulatedClient client = clientArray[index];
         if (client.doWork(nowNs) > 0) {
           sendCount++;
           nowNs = context.getTrueClock().nanoTime();
         }
         dueTimesNs[index] = Math.max(nowNs + 1, client.getDueTimeNs(nowNs));
-      }
-      if (isLagging) {
-        lagNs.addAndGet(cycleDurationNs);
       }
       if (context.takeUnflushedEvents()) {
         recorderFlusher.run();
@@ -158,6 +168,24 @@ final class LoadThread<C extends SimulatedClient> implements AutoCloseable {
               context.getTimerQueue().getDelayNs());
       extraTimeoutNs = Math.max(0, timeoutNs - IDLE_TIMEOUT_NS);
       return timeoutNs;
+    }
+
+    private void measureCycle(long nowNs) {
+      if (extraTimeoutNs > 0) {
+        cycleStartNs = Math.min(nowNs, cycleStartNs + extraTimeoutNs);
+        busyStartNs = cycleStartNs;
+        extraTimeoutNs = 0;
+      }
+      boolean isBusy =
+          isInputDriven && (hasHadInput || nowNs - cycleStartNs > MAX_CYCLE_DURATION_NS);
+      long startNs = isBusy ? busyStartNs : cycleStartNs;
+      if (nowNs - startNs > MAX_CYCLE_DURATION_NS) {
+        stalls.recordDelay(startNs, nowNs);
+      }
+      if (!isBusy || nowNs - busyStartNs > StallTracker.MAX_DURATION_NS) {
+        busyStartNs = nowNs;
+      }
+      hasHadInput = false;
     }
 
     /** Any other order lets a busy thread delay some client by a whole pass over the others. */

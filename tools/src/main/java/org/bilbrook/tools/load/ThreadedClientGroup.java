@@ -88,6 +88,11 @@ public final class ThreadedClientGroup implements ThreadedClients {
   }
 
   @Override
+  public long getProcessId() {
+    return ProcessHandle.current().pid();
+  }
+
+  @Override
   public List<String> getErrors() {
     return List.copyOf(errors);
   }

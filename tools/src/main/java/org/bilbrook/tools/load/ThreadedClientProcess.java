@@ -71,6 +71,11 @@ public final class ThreadedClientProcess implements ThreadedClients {
   }
 
   @Override
+  public long getProcessId() {
+    return process.pid();
+  }
+
+  @Override
   public synchronized List<String> getErrors() {
     return errors;
   }

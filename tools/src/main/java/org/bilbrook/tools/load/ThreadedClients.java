@@ -16,6 +16,9 @@ public interface ThreadedClients extends AutoCloseable {
 
   LoadStatus getStatus();
 
+  /** Returns the process that runs the clients' threads. */
+  long getProcessId();
+
   /** Returns a message for each client that has ended by itself. */
   List<String> getErrors();
 

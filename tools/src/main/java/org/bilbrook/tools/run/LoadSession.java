@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.bilbrook.checker.HostDelay;
 import org.bilbrook.checker.report.Report;
@@ -61,7 +62,8 @@ public final class LoadSession {
   private final Set<String> problems = new LinkedHashSet<>();
   private final List<String> summaryLines = new ArrayList<>();
   private long measurementStartNs;
-  private List<HostDelay> hostDelays = List.of();
+  private final List<HostDelay> hostDelays = new CopyOnWriteArrayList<>();
+  private Consumer<HostDelay> hostDelayListener = hostDelays::add;
   private Map<Long, TailAnalysis.LeaderTrace> leaderTraces = Map.of();
 
   /** {@code output} receives the progress. {@code nodeControl} is null without the cluster file. */
@@ -109,16 +111,21 @@ public final class LoadSession {
       throws IOException, InterruptedException {
     Path dataDirectory =
         nodeControl == null || nodes.isEmpty() ? null : nodeControl.config().getDirectory();
-    try (var delayMonitor = new HostDelayMonitor(clock, load::getLagNsByThread, dataDirectory)) {
+    try (var delayMonitor = new HostDelayMonitor(clock, load, dataDirectory, hostDelayListener)) {
       HostReport report = runAndDrainLoad(plan, drainTarget, faultListener);
-      hostDelays = delayMonitor.finishSampling();
+      delayMonitor.finishSampling();
       return report;
     }
   }
 
   /** Returns how much this host delayed {@link #runLoad}. */
   public List<HostDelay> getHostDelays() {
-    return hostDelays;
+    return List.copyOf(hostDelays);
+  }
+
+  /** Passes each measurement of {@link #runLoad} to {@code listener} instead of keeping it. */
+  void setHostDelayListener(Consumer<HostDelay> listener) {
+    hostDelayListener = listener;
   }
 
   private HostReport runAndDrainLoad(

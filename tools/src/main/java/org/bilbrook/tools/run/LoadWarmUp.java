@@ -34,7 +34,7 @@ final class LoadWarmUp {
 
   /** Runs the warm-up for {@code scenario}; its result counts if it shows a safety violation. */
   static RunResult runWarmUp(Scenario scenario) throws IOException, InterruptedException {
-    var options = new RunOptions(null, null, _ -> LAYOUT, Map.of(), false);
+    var options = new RunOptions(null, null, _ -> LAYOUT, Map.of(), false, false);
     RunResult result =
         new LocalRun(reduceScenario(scenario), options, new PrintWriter(Writer.nullWriter())).run();
     // Otherwise the first collection of the run would have the warm-up's garbage to free.

@@ -1,9 +1,7 @@
 package org.bilbrook.tools.run;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +49,7 @@ public final class LocalRun {
   private final Workload workload;
   private final RunOptions options;
   private final PrintWriter output;
+  private final RecordingPlan recordingPlan;
   private final ThreadLayout layout;
 
   /** {@code output} receives the progress. */
@@ -60,7 +59,13 @@ public final class LocalRun {
     this.output = output;
     workload = new Workload(scenario);
     int coreCount = Runtime.getRuntime().availableProcessors();
-    layout = options.layoutOverride().apply(ThreadLayout.computeLayout(workload, coreCount));
+    recordingPlan = RecordingPlan.createForHost(scenario);
+    layout =
+        options
+            .layoutOverride()
+            .apply(
+                ThreadLayout.computeLayout(
+                    workload, coreCount, recordingPlan.isCheckedDuringLoad()));
   }
 
   /**
@@ -139,15 +144,17 @@ public final class LocalRun {
                 layout.participantThreadCount()));
     var clock = new TrueClock();
     ThreadedSelection selection = ThreadedSelection.selectClients(workload);
-    try (var load =
-        new LoadGenerator(
-            workload,
-            clock,
-            selection.selectEmbedded(clients),
-            new ThreadedClientProcess(
-                scenario, clock, selection.selectThreaded(clients), cluster.getConfig()),
-            layout.gatewayThreadCount(),
-            layout.participantThreadCount())) {
+    try (var recording =
+            new DeferredRecording(clock, recordingPlan.maxBytes(), recordingPlan.reservedBytes());
+        var load =
+            new LoadGenerator(
+                workload,
+                clock,
+                selection.selectEmbedded(clients),
+                new ThreadedClientProcess(
+                    scenario, clock, selection.selectThreaded(clients), cluster.getConfig()),
+                layout.gatewayThreadCount(),
+                layout.participantThreadCount())) {
       var control =
           new NodeControl(cluster.getConfig(), cluster.getAdminClient(), cluster.getNodes());
       var session = new LoadSession(workload, clock, load, control, output);
@@ -165,8 +172,8 @@ public final class LocalRun {
           new RunDescriptionBuilder(workload, plan)
               .describeRun(RunDescriptionBuilder.readSettings(cluster.getConfig()), 0, 0);
       var faults = new FaultTimeline(description.faults());
-      try (var checker = new PromiseChecker(description.withFaults(faults), options.sampleFile());
-          var recording = new DeferredRecording(checker, clock, computeMaxRecordingBytes())) {
+      try (var checker = new PromiseChecker(description.withFaults(faults), options.sampleFile())) {
+        recording.startReplay(checker, recordingPlan.getCheckDelayNs());
         HostReport hostReport;
         NavigableMap<Long, Long> marketTimeLeadsNs;
         // The probe's logons load the relays, so it ends with the warm-up.
@@ -184,13 +191,14 @@ public final class LocalRun {
                     clock,
                     recording.getRecorder().createDeliveryRecorder(),
                     plan.measurementStartNs())) {
+          session.setHostDelayListener(delay -> checker.addHostDelays(List.of(delay)));
           load.startRecording(recording.getRecorder());
           hostReport = session.runLoad(plan, LocalRun::isDrained, faults::recordStart);
           marketTimeLeadsNs = marketTime.finishSampling();
         }
         checker.setMarketTimeLeadsNs(marketTimeLeadsNs);
         checker.setOverloadAllowed(options.isOverloadAllowed());
-        checker.addHostDelays(session.getHostDelays());
+        checker.setSpeedJudged(options.isSpeedJudged());
         session.getFailures().forEach(checker::reportFailure);
         List<String> summaryLines = createSummaryLines(session);
         if (!marketTimeLeadsNs.isEmpty()) {
@@ -201,11 +209,14 @@ public final class LocalRun {
         }
         summaryLines.addAll(misbehavingClients.stopClients());
         printLine("Checking the recording");
-        if (recording.finish()) {
-          summaryLines.add(
-              "The checker ran during the load, because the recording exceeded %d MiB"
-                  .formatted(computeMaxRecordingBytes() >> 20));
-        }
+        boolean hasFilledMemory = recording.finish();
+        summaryLines.add(
+            "The recording took %d of %d MiB, and was checked %s the load%s"
+                .formatted(
+                    recording.getMaxUsedBytes() >> 20,
+                    recordingPlan.maxBytes() >> 20,
+                    recordingPlan.isCheckedDuringLoad() || hasFilledMemory ? "during" : "after",
+                    hasFilledMemory ? ", which the checker can have delayed" : ""));
         RunActivity activity = RunActivity.mergeHosts(List.of(hostReport), description);
         summaryLines.addAll(activity.formatLines());
         Map<String, Object> extraKeys = new TreeMap<>(activity.getReportKeys());
@@ -219,12 +230,6 @@ public final class LocalRun {
         return new RunResult(scenario, report, summaryLines, extraKeys);
       }
     }
-  }
-
-  /** A quarter of the host's or container's memory, and at most 16 GiB; see load.options. */
-  private static long computeMaxRecordingBytes() {
-    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    return Math.min(16L << 30, system.getTotalMemorySize() / 4);
   }
 
   private static boolean isDrained(LoadStatus status) {

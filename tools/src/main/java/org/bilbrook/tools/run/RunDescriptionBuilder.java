@@ -1,8 +1,10 @@
 package org.bilbrook.tools.run;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -124,7 +126,26 @@ public final class RunDescriptionBuilder {
         threaded.gatewayIds().contains(gatewayId),
         RunDescription.Gateway.Role.TRADER,
         0,
-        describePath(gatewayId));
+        describePath(gatewayId),
+        new RunDescription.Gateway.ClockEvents(
+            findFirstStartNs(events, _ -> true), findRepairNs(events)));
+  }
+
+  /** An event that ends at 0 repairs the error term that it shares with the earlier ones. */
+  private long findRepairNs(List<ClockEvent> events) {
+    Map<ClockEvent.Kind, ClockEvent> lastEventByTerm = new EnumMap<>(ClockEvent.Kind.class);
+    for (ClockEvent event : events) {
+      boolean isStep = event.kind() == ClockEvent.Kind.OFFSET_STEP;
+      lastEventByTerm.put(isStep ? ClockEvent.Kind.OFFSET_RAMP : event.kind(), event);
+    }
+    return lastEventByTerm.values().stream()
+        .mapToLong(
+            event ->
+                event.targetNs() == 0
+                    ? startNs + event.startNs() + event.rampNs()
+                    : RunDescription.NEVER)
+        .max()
+        .orElse(RunDescription.NEVER);
   }
 
   private long findFirstStartNs(List<ClockEvent> events, Predicate<ClockEvent> filter) {

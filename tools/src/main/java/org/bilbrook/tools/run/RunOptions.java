@@ -14,15 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param settings service settings by {@code table.key} in TOML syntax, for experiments; the
  *     summary lists them, because figures are comparable only under the defaults
  * @param isOverloadAllowed whether the load exceeds the machine's capacity on purpose
+ * @param isSpeedJudged whether the promises that depend on the machine's speed can fail the run
  */
 public record RunOptions(
     @Nullable Path sampleFile,
     @Nullable Path keptDirectory,
     UnaryOperator<ThreadLayout> layoutOverride,
     Map<String, String> settings,
-    boolean isOverloadAllowed) {
+    boolean isOverloadAllowed,
+    boolean isSpeedJudged) {
 
   /** No sample, nothing kept, the computed layout and default settings. */
   public static final RunOptions DEFAULTS =
-      new RunOptions(null, null, UnaryOperator.identity(), Map.of(), false);
+      new RunOptions(null, null, UnaryOperator.identity(), Map.of(), false, true);
 }

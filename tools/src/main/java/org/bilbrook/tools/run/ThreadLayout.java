@@ -44,6 +44,8 @@ public record ThreadLayout(
   /** Workers ask even idle gateways for as many frames as they can take, if cores are spare. */
   private static final int GATEWAYS_PER_THREAD = 100;
 
+  private static final int CORES_PER_GATEWAY_THREAD = 3;
+
   private static final double INGRESS_FRAME_COST_NS = 10_000;
   private static final double INGRESS_ORDER_COST_NS = 20;
   private static final int PARTICIPANTS_PER_SMALL_RELAY = 8;
@@ -77,6 +79,11 @@ public record ThreadLayout(
    * participant thread form a pair, unless that would saturate the participant threads.
    */
   public static ThreadLayout computeLayout(Workload offered, int coreCount) {
+    return computeLayout(offered, coreCount, false);
+  }
+
+  /** Leaves the checker its cores if {@code isCheckedDuringLoad}. */
+  static ThreadLayout computeLayout(Workload offered, int coreCount, boolean isCheckedDuringLoad) {
     Scenario scenario = offered.getScenario().withPeakLoad();
     var workload = new Workload(scenario);
     int gatewayCount = scenario.load().gatewayCount();
@@ -91,7 +98,7 @@ public record ThreadLayout(
     int availableCount =
         coreCount
             - FIXED_THREAD_COUNT
-            - countExtraCheckerCores(scenario.load())
+            - (isCheckedDuringLoad ? countExtraCheckerCores(scenario.load()) : 0)
             - Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / 4;
     // Spread grows with the participants per pair, so a large audience gets two more cores.
     boolean isAudienceLarge = computeSpreadPairCount(participantCount) > MAX_SMALL_RELAY_COUNT;
@@ -142,9 +149,15 @@ public record ThreadLayout(
         availableCount - gatewayThreads - ingressWorkers - relayWorkers - participantThreads;
     gatewayThreads +=
         Math.clamp(gatewayCount / GATEWAYS_PER_THREAD - gatewayThreads, 0, Math.max(0, spareCount));
-    // The checker runs after the load, unless the run is long, so its cores are normally free.
+    // A saturated gateway thread sends its frames late, so a small host shares its cores instead.
+    int minGatewayThreads = Math.min(coreCount, SMALL_HOST_CORE_COUNT) / CORES_PER_GATEWAY_THREAD;
+    int addedCount = Math.max(0, Math.min((int) gatewayCores, minGatewayThreads) - gatewayThreads);
+    gatewayThreads += addedCount;
+    // A checker that runs after the load leaves its cores free.
     int maxExtraCount =
-        Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / CORES_PER_EXTRA_PARTICIPANT_THREAD;
+        isCheckedDuringLoad
+            ? 0
+            : Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / CORES_PER_EXTRA_PARTICIPANT_THREAD;
     int freeCpuCount =
         CpuPlanner.selectAssignableCpus(IntStream.range(0, coreCount).boxed().toList()).size()
             - CpuPlanner.countLocalCpus(
@@ -160,7 +173,7 @@ public record ThreadLayout(
         Math.clamp(
             (long) Math.ceil(sustainedBytesPerSecond / PARTICIPANT_THREAD_BYTES_PER_SECOND),
             participantThreads,
-            participantThreads + maxExtraCount);
+            participantThreads + Math.max(0, maxExtraCount - addedCount));
     return new ThreadLayout(gatewayThreads, ingressWorkers, relayWorkers, participantThreads);
   }
 

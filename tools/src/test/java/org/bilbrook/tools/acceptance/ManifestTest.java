@@ -11,6 +11,7 @@ import java.util.Map;
 import org.bilbrook.checker.ExactChecks;
 import org.bilbrook.checker.HostDelay;
 import org.bilbrook.checker.RunDescription;
+import org.bilbrook.checker.Stall;
 import org.bilbrook.cli.CommandProcess;
 import org.bilbrook.tools.command.ToolsMain;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,12 @@ class ManifestTest {
         List.of(),
         Map.of("kill_ingress", 1),
         List.of(failures),
-        List.of(new HostDelay(0, 1, 0.5, 0.25)));
+        List.of(
+            new HostDelay(
+                0,
+                1,
+                0.5,
+                0.25,
+                List.of(HostDelay.Source.forHost("probe", List.of(new Stall(0, 1, 1)))))));
   }
 }

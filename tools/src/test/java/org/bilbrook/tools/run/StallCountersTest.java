@@ -1,12 +1,13 @@
 package org.bilbrook.tools.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,53 +17,64 @@ class StallCountersTest {
   @TempDir private Path procDirectory;
 
   @Test
-  void addsLongestWaitOrLagToLargestSteal() throws IOException {
+  void measuresClientThreadsAndOwnCpusOnly() throws IOException {
     writeCounters(5000, 100, 700);
-    StallCounters start = readCounters(0, 0);
+    StallCounters start = readCounters(0);
     writeCounters(5050, 300, 703);
 
-    assertEquals(0.23, readCounters(1000, 10).computeStallShareSince(start), 1e-9);
-    assertEquals(0.43, readCounters(1000, 400).computeStallShareSince(start), 1e-9);
+    assertEquals(50 * MILLISECOND_NS, readCounters(1000).computeWaitNsSince(start));
+    assertEquals(30 * MILLISECOND_NS, readCounters(1000).computeStealNsSince(start));
   }
 
   @Test
   void ignoresShortWaitsOfThreadThatYields() throws IOException {
     writeCounters(0, 0, 0);
-    StallCounters start = readCounters(0, 0);
+    StallCounters start = readCounters(0);
     Files.writeString(procDirectory.resolve("1/task/10/schedstat"), "777 900000000 50000\n");
 
-    assertEquals(0, readCounters(1000, 0).computeStallShareSince(start));
+    assertEquals(0, readCounters(1000).computeWaitNsSince(start));
   }
 
   @Test
-  void assumesStallWithoutSchedulerStatistics() {
-    assertEquals(1, readCounters(1000, 0).computeStallShareSince(readCounters(0, 0)));
+  void findsForeignLoadOnlyBeyondOwnCpuTime() throws IOException {
+    writeCounters(0, 0, 0);
+    StallCounters start = readCounters(0);
+    Files.write(procDirectory.resolve("stat"), List.of("cpu  0", "cpu0 69 9 49 9 9 9 9 0 0 0"));
+
+    assertTrue(readCounters(1000).hasForeignLoadSince(start, 500 * MILLISECOND_NS));
+    assertFalse(readCounters(1000).hasForeignLoadSince(start, 501 * MILLISECOND_NS));
   }
 
-  /** Process 3 has exited. */
-  private StallCounters readCounters(long timeMs, long lagMs) {
+  @Test
+  void assumesStallWithoutKernelCounters() {
+    assertEquals(1000 * MILLISECOND_NS, readCounters(1000).computeStealNsSince(readCounters(0)));
+  }
+
+  private StallCounters readCounters(long timeMs) {
     return StallCounters.readCounters(
         procDirectory,
-        List.of(1L, 2L, 3L),
-        Map.of("gateways-0", lagMs * MILLISECOND_NS),
+        List.of(0),
+        StallCounters.listClientThreads(procDirectory, 1),
         timeMs * MILLISECOND_NS);
   }
 
   private void writeCounters(long firstWaitMs, long secondWaitMs, long stealTicks)
       throws IOException {
-    writeWait("1/task/10", firstWaitMs);
-    writeWait("2/task/20", secondWaitMs);
+    writeWait("1/task/10", "participant-abc", firstWaitMs);
+    writeWait("1/task/20", "sequencer", secondWaitMs);
     Files.write(
         procDirectory.resolve("stat"),
         List.of(
             "cpu  9 9 9 9 9 9 9 " + 2 * stealTicks + " 0 0",
             "cpu0 9 9 9 9 9 9 9 " + stealTicks + " 0 0",
-            "cpu1 0 0 0 0 0 0 0 " + stealTicks + " 0 0"));
+            "cpu1 0 0 0 0 0 0 0 " + 5 * stealTicks + " 0 0"));
   }
 
-  private void writeWait(String threadPath, long waitMs) throws IOException {
+  private void writeWait(String threadPath, String name, long waitMs) throws IOException {
     Files.writeString(
-        Files.createDirectories(procDirectory.resolve(threadPath)).resolve("schedstat"),
+        Files.createDirectories(procDirectory.resolve(threadPath)).resolve("comm"), name + "\n");
+    Files.writeString(
+        procDirectory.resolve(threadPath).resolve("schedstat"),
         "777 " + waitMs * MILLISECOND_NS + " 12\n");
   }
 }

@@ -1,6 +1,7 @@
 package org.bilbrook.tools.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -54,6 +55,27 @@ class ThreadLayoutTest {
     assertEquals(expected, ThreadLayout.computeLayout(readWorkload("smoke"), 2));
     assertEquals(
         expected, ThreadLayout.computeLayout(new Workload(DemoScenario.createScenario(2)), 2));
+  }
+
+  @Test
+  void givesManyGatewaysAThirdOfASmallHost() {
+    assertEquals(3, ThreadLayout.computeLayout(readWorkload("peak"), 10).gatewayThreadCount());
+  }
+
+  @Test
+  void leavesCoresForCheckerThatRunsDuringTheLoad() {
+    assertEquals(
+        new ThreadLayout(6, 4, 4, 4), ThreadLayout.computeLayout(readWorkload("peak"), 32, true));
+  }
+
+  @Test
+  void checksFromTheStartOnlyIfRecordingExceedsMemory() {
+    assertFalse(
+        RecordingPlan.createPlan(readWorkload("peak").getScenario(), 30L << 30)
+            .isCheckedDuringLoad());
+    assertTrue(
+        RecordingPlan.createPlan(readWorkload("peak").getScenario(), 2L << 30)
+            .isCheckedDuringLoad());
   }
 
   @Test
