@@ -95,6 +95,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Rolling restart under load](rolling-restart.md)
 - [Refusing under overload, but not during a failover](overload.md)
 - [Keeping the queue short while load is shed](overload-control.md)
+- [Telling lost capacity from a stall](overload-capacity.md)
 - [Failure reactions that sustain an overload](overload-feedback.md)
 - [The order path between hosts](order-path-between-hosts.md)
 - [The full job](full-job.md)

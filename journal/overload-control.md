@@ -76,5 +76,5 @@ The test is `CpuShortageTest.excessLoadAfterLoadNearCapacityIsRefusedQuickly`. I
 - When all 30 gateways are equally heavy, one of two seeds took 529 ms at the start of the surge.
 - A gateway that offers more than its worker can read waits in its own buffer. At 800,000 orders a second on a saturated worker, its refusals took 1.4 s.
 - Workers tend toward equal shares, so the limit of a gateway depends on its worker's other gateways.
-- A loss of capacity at a steady load still counts as a fault for about 3 s, in which the backlog grows.
+- A loss of capacity at a steady load counted as a fault for about 3 s, [until the start was redesigned](overload-capacity.md).
 - With slow commits, [a steady admitted rate needs a longer queue](bugs/admitted-rate-oscillates.md).

@@ -20,6 +20,7 @@ of each process, at the server and then at the client. One resumes only if the p
 | Datagram; stream read or write | 6.5; 8.6 µs | Half of a profile on a loaded machine, and about the measured cost of the system call |
 | Received byte: replica; relay; participant | 6.4; 2.3; 1.4 ns | That profile. The first is 283 ns for an order of 44 bytes |
 | Sent byte: gateway; relay | 1.2; 0.45 ns | That profile |
+| A batch; each gateway in it, on every replica | 50 µs; 300 ns | Rounded from single runs of `bin/leader-benchmark` on a busy machine: 179 ns an order in batches of 2,000, and 118 in batches of 7,000 |
 | Other bytes | 0.8 to 1.5 ns | Estimates |
 | Handshake at each end: full; resumed | 1.8; 0.9 ms | Two warm JDK 25 engines with P-256, 600 times: client 2.1 and 0.96 ms, server 1.3 and 0.76 ms |
 

@@ -128,6 +128,7 @@
     <field name="frameIntervalNs" id="5" type="int32" description="The largest that a source with sessions requires"/>
     <field name="commitDelayNs" id="6" type="int64" description="From the arrival of the source's closed slot to its commit, without a queue: the wait for the slowest source, and four times the median commit time"/>
     <field name="isSpaceExhausted" id="150" type="Flag" description="Trading is halted for disk space, so the source reads no results. 0.4.0 omits it"/>
+    <field name="meanReadLength" id="151" type="int64" description="The length of the runs that the leader has read since its last status, divided by the number of sources with sessions. 0.4.0 omits it"/>
     <group name="displacedGateways" id="3" description="Gateways of failing, draining or excluded sources. The source sends Move to those that have a standby connection to it">
       <field name="gatewayId" id="4" type="uint16"/>
     </group>

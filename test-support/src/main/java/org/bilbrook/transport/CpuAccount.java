@@ -55,6 +55,10 @@ final class CpuAccount implements SimulatedCpu.Task {
     return costs.weight();
   }
 
+  void chargeWork(long durationNs) {
+    remainingNs += host == null ? 0 : durationNs;
+  }
+
   void chargeSentDatagram(int length) {
     addCost(1, costs.datagramNs(), length * costs.sentByteNs());
   }

@@ -78,6 +78,11 @@ public final class SimulatedNetwork implements Network {
     return connectCount;
   }
 
+  /** Delays the next duty cycle by {@code durationNs} of CPU time, if the host's CPU is limited. */
+  public void chargeWork(long durationNs) {
+    cpuAccount.chargeWork(durationNs);
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

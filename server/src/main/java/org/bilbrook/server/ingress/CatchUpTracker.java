@@ -14,10 +14,14 @@ final class CatchUpTracker {
   private static final long CATCH_UP_NS = MILLISECONDS.toNanos(3000);
   private static final long MAX_EXTRA_SLACK_NS = MILLISECONDS.toNanos(50);
 
+  private final OverloadDetector detector;
   private long lastProgressTimeNs;
   private long lastOutageTimeNs;
+  private long lastDisplacementTimeNs;
 
-  CatchUpTracker(long nowNs) {
+  CatchUpTracker(OverloadDetector detector, long nowNs) {
+    this.detector = detector;
+    lastDisplacementTimeNs = nowNs - PROGRESS_TIMEOUT_NS;
     lastProgressTimeNs = nowNs;
     lastOutageTimeNs = nowNs - CATCH_UP_NS;
   }
@@ -30,12 +34,24 @@ final class CatchUpTracker {
   /** Starts a catch-up, for a failover that may have been too short to be detected otherwise. */
   void recordOutage(long nowNs) {
     lastOutageTimeNs = nowNs;
+    detector.recordFailover(nowNs);
+  }
+
+  /**
+   * Records that another worker's gateway must move. The leader repeats that until it has, so only
+   * the first of a series counts.
+   */
+  void recordDisplacement(long nowNs) {
+    if (nowNs - lastDisplacementTimeNs >= PROGRESS_TIMEOUT_NS) {
+      detector.recordFailover(nowNs);
+    }
+    lastDisplacementTimeNs = nowNs;
   }
 
   /** Starts a catch-up if fragments are waiting and the leader has resolved none for too long. */
   void checkProgress(long backlogAgeNs, long nowNs) {
     if (Math.min(backlogAgeNs, nowNs - lastProgressTimeNs) >= PROGRESS_TIMEOUT_NS) {
-      recordOutage(nowNs);
+      lastOutageTimeNs = nowNs;
     }
   }
 

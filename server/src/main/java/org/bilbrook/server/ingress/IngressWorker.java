@@ -65,6 +65,7 @@ public final class IngressWorker implements Agent {
   private final IngressMonitor monitor;
   private final SlotCloser closer;
   private final CatchUpTracker catchUp;
+  private final OverloadDetector detector;
   private final LoadShedder shedder;
   private final ResultWindow results;
   private final FrameIntervalController controller;
@@ -109,8 +110,9 @@ public final class IngressWorker implements Agent {
     monitor = new IngressMonitor(config.sourceId(), clock);
     closer = new SlotCloser(config.settings(), maxWindowNs, monitor);
     long maxRetainedBytes = config.settings().maxRetainedBytes() / config.workerCount();
-    catchUp = new CatchUpTracker(nowNs);
-    shedder = new LoadShedder(fragments, maxRetainedBytes, nowNs);
+    detector = new OverloadDetector(fragments, nowNs);
+    catchUp = new CatchUpTracker(detector, nowNs);
+    shedder = new LoadShedder(fragments, detector, maxRetainedBytes, nowNs);
     results = new ResultWindow(fragments, shedder, maxRetainedBytes, nowNs);
     controller = new FrameIntervalController(config.settings(), nowNs);
     pacer = new FramePacer(config.settings(), nowNs);
@@ -316,7 +318,8 @@ public final class IngressWorker implements Agent {
     List<GatewaySession> openSessions = sessions.getSessions();
     catchUp.checkProgress(fragments.getBacklogAgeNs(nowNs), nowNs);
     updateResultWindow(nowNs);
-    shedder.startPeriod(openSessions, computeBaseDelayNs(nowNs), nowNs);
+    detector.recordEqualShare(leader.takeMeanReadLength());
+    shedder.startPeriod(openSessions, computeSlotLagNs(nowNs), leader.getCommitDelayNs(), nowNs);
     updatePace(openSessions, nowNs);
     if (fragments.getBacklogAgeNs(nowNs) > MAX_CONFIRMATION_DELAY_NS) {
       leader.sendConfirmations(openSessions);
@@ -344,15 +347,14 @@ public final class IngressWorker implements Agent {
         marketClock.isSynchronized()
             ? marketClock.toMarketTimeNs(nowNs) - leader.getObservedHorizonNs()
             : 0;
-    results.startPeriod(computeBaseDelayNs(nowNs), orderDelayNs, nowNs);
+    results.startPeriod(computeSlotLagNs(nowNs) + leader.getCommitDelayNs(), orderDelayNs, nowNs);
   }
 
-  /** Returns the time from an order's arrival to its outcome without a queue. */
-  private long computeBaseDelayNs(long nowNs) {
+  /** Returns the age of the oldest open slot. */
+  private long computeSlotLagNs(long nowNs) {
     long closedThroughNs = closer.getClosedThroughNs();
     return marketClock.isSynchronized() && closedThroughNs > 0
         ? Math.max(0, marketClock.toMarketTimeNs(nowNs) - closedThroughNs)
-            + leader.getCommitDelayNs()
         : 0;
   }
 
@@ -434,6 +436,7 @@ public final class IngressWorker implements Agent {
 
     @Override
     public void onGatewayDisplaced(int gatewayId, long nowNs) {
+      catchUp.recordDisplacement(nowNs);
       standbys.requestEvacuation(gatewayId, nowNs);
     }
 

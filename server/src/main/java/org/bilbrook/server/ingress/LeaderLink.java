@@ -125,6 +125,7 @@ final class LeaderLink {
   private boolean hasHadMarketTime;
   private long marketFrameIntervalNs;
   private long commitDelayNs;
+  private long meanReadLength;
   private long requiredFrameIntervalNs;
   private double utilization;
   private long observedCommitIndex;
@@ -218,6 +219,13 @@ final class LeaderLink {
   /** Returns the leader's time from a slot's closure to its commit, without a queue. */
   long getCommitDelayNs() {
     return commitDelayNs;
+  }
+
+  /** Returns the mean length that the leader has read from a source since the last call. */
+  long takeMeanReadLength() {
+    long length = meanReadLength;
+    meanReadLength = 0;
+    return length;
   }
 
   void setRequiredFrameIntervalNs(long intervalNs) {
@@ -424,6 +432,9 @@ final class LeaderLink {
     progress.update(epoch, leaderTerm, status.positionNs(), mustEvacuate);
     marketFrameIntervalNs = status.frameIntervalNs();
     commitDelayNs = status.commitDelayNs();
+    if (headerDecoder.blockLength() > SourceStatusDecoder.meanReadLengthEncodingOffset()) {
+      meanReadLength += status.meanReadLength();
+    }
     for (var gateway : status.displacedGateways()) {
       listener.onGatewayDisplaced(gateway.gatewayId(), nowNs);
     }

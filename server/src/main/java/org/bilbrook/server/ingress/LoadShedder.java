@@ -33,10 +33,11 @@ final class LoadShedder {
   private double peakDemandBytesPerNs;
   private long periodStartNs;
 
-  LoadShedder(FragmentQueue fragments, long maxRetainedBytes, long nowNs) {
+  LoadShedder(
+      FragmentQueue fragments, OverloadDetector detector, long maxRetainedBytes, long nowNs) {
     this.fragments = fragments;
     this.maxRetainedBytes = maxRetainedBytes;
-    detector = new OverloadDetector(fragments, nowNs);
+    this.detector = detector;
     periodStartNs = nowNs;
   }
 
@@ -61,9 +62,9 @@ final class LoadShedder {
   /**
    * Starts a period, whose limit follows from the sessions' recent demands.
    *
-   * @param baseDelayNs the time from an order's arrival to its outcome without a queue
+   * @see OverloadDetector#endPeriod
    */
-  void startPeriod(List<GatewaySession> sessions, long baseDelayNs, long nowNs) {
+  void startPeriod(List<GatewaySession> sessions, long slotLagNs, long commitDelayNs, long nowNs) {
     long elapsedNs = nowNs - periodStartNs;
     periodStartNs = nowNs;
     double demandBytesPerNs = 0;
@@ -73,7 +74,7 @@ final class LoadShedder {
       session.load.updateBacklog(session.nextGatewaySequence, session.nextOutcomeSequence);
       demandBytesPerNs += session.load.getDemandBytesPerNs();
     }
-    detector.endPeriod(elapsedNs, demandBytesPerNs, baseDelayNs, nowNs);
+    detector.endPeriod(demandBytesPerNs, slotLagNs, commitDelayNs, nowNs);
     // A share of the current demand would refuse the light senders whenever a heavy one pauses.
     peakDemandBytesPerNs =
         Math.max(

@@ -362,14 +362,14 @@ final class Leadership {
   }
 
   private void updateSourceStatuses() {
-    long closedThroughNs = sources.getClosedThroughNs(services.marketClock().getTimeNs());
+    long marketTimeNs = services.marketClock().getTimeNs();
+    long closedThroughNs = sources.getClosedThroughNs(marketTimeNs);
     for (Source source : sessions.getSources()) {
       if (source.link != null) {
         source.link.setSpaceExhausted(halt.isSpaceExhausted());
-        // A source that has not reported yet gives no time to compare with.
-        long waitNs = closedThroughNs > 0 ? source.getCompleteThroughNs() - closedThroughNs : 0;
         source.link.setCommitDelayNs(
-            Math.max(0, waitNs) + MAX_COMMIT_DELAY_RATIO * proposals.getUsualCommitNs());
+            sources.getReadMeter().computeWaitNs(source, closedThroughNs, marketTimeNs)
+                + MAX_COMMIT_DELAY_RATIO * proposals.getUsualCommitNs());
       }
     }
   }

@@ -62,6 +62,29 @@ class HeavySenderTest {
     assertEquals(Set.of(), fixture.gateways.get(1).getRefusalReasons());
   }
 
+  /** The leader writes one batch in each 25 ms, and stops reading the worker that is ahead. */
+  @Test
+  void surgeAtOneWorkerRefusesNothingAtLighterOne() {
+    var fixture = new OrderEntryFixture(2);
+    fixture.simulation.setSocketBufferLength(4 << 20);
+    fixture.startTrading(2, 100_000);
+    fixture.gateways.forEach(gateway -> gateway.payloadLength = 100);
+    SimulatedGateway heavy = fixture.gateways.get(0);
+    SimulatedGateway light = fixture.gateways.get(1);
+    for (int elapsedMs = 0; elapsedMs < 2000; elapsedMs += 25) {
+      if (elapsedMs == 500) {
+        heavy.setOrderRate(400_000);
+      }
+      fixture.leader.pause();
+      fixture.runMilliseconds(25);
+      fixture.leader.resume();
+      fixture.simulation.runStep();
+    }
+
+    assertEquals(Set.of(RefusalReason.OVERLOADED), heavy.getRefusalReasons());
+    assertEquals(0, light.refusals.size());
+  }
+
   private static OrderEntryFixture createFixture(long maxRetainedMebibytes) {
     return new OrderEntryFixture(
         1,

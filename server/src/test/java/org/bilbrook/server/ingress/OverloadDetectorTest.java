@@ -96,7 +96,7 @@ class OverloadDetectorTest {
               ? Math.min(demandBytesPerNs, detector.computeAdmittedBytesPerNs())
               : demandBytesPerNs;
       leader.runPeriod(admittedBytesPerNs, nowNs);
-      detector.endPeriod(PERIOD_NS, demandBytesPerNs, leader.getBaseDelayNs(), nowNs);
+      detector.endPeriod(demandBytesPerNs, 0, leader.getBaseDelayNs(), nowNs);
       shares.accept(admittedBytesPerNs / CAPACITY_BYTES_PER_NS);
     }
     return shares;

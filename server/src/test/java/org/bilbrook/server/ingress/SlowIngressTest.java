@@ -144,6 +144,23 @@ class SlowIngressTest {
     assertEquals(Map.of(), fixture.gateways.get(1).refusals);
   }
 
+  /** The leader stops reading the busy ingress while it waits for the throttled one's slots. */
+  @Test
+  void throttledIngressCausesNoRefusalAtTheOther() {
+    SimulatedGateway busy = fixture.gateways.get(1);
+    busy.payloadLength = 100;
+    busy.setOrderRate(200_000);
+    SimulatedGateway throttled = fixture.gateways.get(0);
+    throttled.payloadLength = 1000;
+    fixture.runMilliseconds(1000);
+    fixture.simulation.impairLinks("ingress0", List.of("replica0"), 0, 500_000);
+    fixture.runMilliseconds(2000);
+    fixture.simulation.endImpairments();
+    fixture.drainAndVerify();
+
+    assertEquals(0, busy.refusals.size());
+  }
+
   /** Each ingress's path carries 13 MB/s, so the backlog takes about 4 s to drain. */
   @Test
   void shedsNothingWhileLongBacklogDrains() {

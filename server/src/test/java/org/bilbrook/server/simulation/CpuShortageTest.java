@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.SimulatedCpu;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class CpuShortageTest {
   private static final long ORDERS_PER_SECOND = 100_000;
+  private static final long NEAR_CAPACITY_ORDERS_PER_SECOND = 240_000;
   private static final int HEAVY_SENDER_COUNT = 6;
   private static final long RECOVERY_MS = 3000;
   private static final long MAX_NORMAL_LATENCY_NS = 100 * MILLISECOND_NS;
@@ -199,7 +199,6 @@ class CpuShortageTest {
 
   /** The replicas can then commit only a part of the normal load. */
   @Test
-  @ExpectedFailure("journal/bugs/slow-leader-loses-goodput.md")
   void lossOfReplicaCpuIsAnsweredQuickly() {
     cluster.replicas.forEach(host -> run.cpusByMachine.get(host.name).setCoreCount(0.04));
     run.runForMs(2000);
@@ -212,6 +211,54 @@ class CpuShortageTest {
 
     long latencyNs = OrderLedger.findMaxLatencyNs(cluster.ledger.listEntries(startNs, endNs));
     assertTrue(latencyNs <= 500 * MILLISECOND_NS, run::describeTimeline);
+  }
+
+  @Test
+  void lossOfHalfTheCpuNearCapacityKeepsGoodputAndLatency() {
+    setReplicaCoreCount(0.125);
+    run.setLoad(0, LoadedRun.TRADER_COUNT, 170_000);
+    run.runForMs(300);
+    long measurementStartNs = run.simulation.getTimeNs();
+    run.runForMs(1000);
+    double remainingCapacity = measureGoodput(measurementStartNs, run.simulation.getTimeNs());
+    limitReplicaCpu();
+    run.setLoad(0, LoadedRun.TRADER_COUNT, NEAR_CAPACITY_ORDERS_PER_SECOND);
+    run.runForMs(2 * RECOVERY_MS);
+
+    long startNs = run.simulation.getTimeNs();
+    setReplicaCoreCount(0.125);
+    run.runForMs(4000);
+    long endNs = run.simulation.getTimeNs();
+    limitReplicaCpu();
+    assertRecovery();
+
+    List<OrderLedger.Entry> entries = cluster.ledger.listEntries(startNs, endNs);
+    double goodput = measureGoodput(startNs, endNs);
+    assertResults(entries, Set.of(OrderLedger.ACKNOWLEDGED, "OVERLOADED"));
+    assertTrue(
+        OrderLedger.findMaxLatencyNs(entries) <= 500 * MILLISECOND_NS, run::describeTimeline);
+    assertTrue(goodput >= 0.9 * remainingCapacity, run::describeTimeline);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stallNearCapacityRefusesNothing(boolean isDiskStalled) {
+    limitReplicaCpu();
+    run.setLoad(0, LoadedRun.TRADER_COUNT, NEAR_CAPACITY_ORDERS_PER_SECOND);
+    run.runForMs(1000);
+    long startNs = run.simulation.getTimeNs();
+    if (isDiskStalled) {
+      cluster.replicas.forEach(host -> host.log.setWriteLatencyNs(350 * MILLISECOND_NS));
+      run.runForMs(500);
+      cluster.replicas.forEach(host -> host.log.setWriteLatencyNs(0));
+    } else {
+      setReplicaCoreCount(0);
+      run.runForMs(400);
+      limitReplicaCpu();
+    }
+    run.runForMs(RECOVERY_MS);
+
+    assertResults(cluster.ledger.listEntries(startNs, Long.MAX_VALUE), ALL_ACKNOWLEDGED);
   }
 
   @Test
@@ -259,9 +306,13 @@ class CpuShortageTest {
     assertOnlyHeavySendersRefused(entries);
   }
 
-  /** The replicas can then commit about 380,000 orders a second. */
+  /** The replicas can then commit about 300,000 to 400,000 orders a second. */
   private void limitReplicaCpu() {
-    cluster.replicas.forEach(host -> run.cpusByMachine.get(host.name).setCoreCount(0.25));
+    setReplicaCoreCount(0.25);
+  }
+
+  private void setReplicaCoreCount(double coreCount) {
+    cluster.replicas.forEach(host -> run.cpusByMachine.get(host.name).setCoreCount(coreCount));
   }
 
   /** Returns the goodput of a load slightly above the replicas' capacity. */

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.bilbrook.protocol.BatchView;
 import org.bilbrook.server.ingress.IngressSettings;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.transport.CpuCosts;
@@ -34,6 +36,8 @@ final class LoadedRun {
   private static final long TIMELINE_INTERVAL_NS = 500 * MILLISECOND_NS;
   private static final long DATAGRAM_NS = 6_500;
   private static final long SEGMENT_NS = 8_600;
+  private static final long BATCH_NS = 50_000;
+  private static final long GATEWAY_IN_BATCH_NS = 300;
   private static final long FULL_HANDSHAKE_NS = 1_800_000;
   private static final long RESUMED_HANDSHAKE_NS = 900_000;
   private static final Pattern ACTION_COUNTER =
@@ -71,6 +75,7 @@ final class LoadedRun {
             false,
             true);
     cluster = new SimulatedCluster(simulation, template, limits, PlantedBug.NONE, TRADER_COUNT + 1);
+    cluster.batchCostsNs = LoadedRun::computeBatchCostNs;
     setLoad(0, TRADER_COUNT, ordersPerSecond);
   }
 
@@ -157,6 +162,12 @@ final class LoadedRun {
   private void assignCpu(String host, String machine, CpuCosts costs) {
     simulation.assignCpu(
         host, cpusByMachine.computeIfAbsent(machine, _ -> simulation.createCpu(CORE_COUNT)), costs);
+  }
+
+  private static long computeBatchCostNs(BatchView batch) {
+    long gatewayCount =
+        IntStream.range(0, batch.getRecordCount()).map(batch::getGatewayId).distinct().count();
+    return BATCH_NS + SCALE * gatewayCount * GATEWAY_IN_BATCH_NS;
   }
 
   private static CpuCosts createCosts(double receivedByteNs, double sentByteNs, int weight) {

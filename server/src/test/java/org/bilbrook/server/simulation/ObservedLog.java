@@ -2,6 +2,7 @@ package org.bilbrook.server.simulation;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -9,17 +10,18 @@ import org.bilbrook.log.LogListener;
 import org.bilbrook.log.LogReader;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.ReplicatedLog;
+import org.bilbrook.protocol.BatchView;
 import org.bilbrook.protocol.EntryView;
 
 /**
- * Sits between a replica's log and its sequencer. It reports every real commit to the checker, and
+ * Sits between a replica's log and its sequencer. It reports every real commit to an observer, and
  * plants the bugs that falsify what the sequencer learns from the log.
  */
 final class ObservedLog implements ReplicatedLog, LogListener {
   private static final long NOT_LEADING = 0;
 
   private final ReplicatedLog log;
-  private final FeedChecker checker;
+  private final Consumer<BatchView> batchObserver;
   private final PlantedBug bug;
   private final boolean haltsAfterRestore;
   private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
@@ -27,9 +29,13 @@ final class ObservedLog implements ReplicatedLog, LogListener {
   private long leaderTerm = NOT_LEADING;
   private long commitIndex;
 
-  ObservedLog(ReplicatedLog log, FeedChecker checker, PlantedBug bug, boolean haltsAfterRestore) {
+  ObservedLog(
+      ReplicatedLog log,
+      Consumer<BatchView> batchObserver,
+      PlantedBug bug,
+      boolean haltsAfterRestore) {
     this.log = log;
-    this.checker = checker;
+    this.batchObserver = batchObserver;
     this.bug = bug;
     this.haltsAfterRestore = haltsAfterRestore;
   }
@@ -110,7 +116,7 @@ final class ObservedLog implements ReplicatedLog, LogListener {
     commitIndex = index;
     EntryView entry = new EntryView().wrap(buffer, offset, length);
     if (entry.hasBatch()) {
-      checker.recordCommit(entry.getBatch());
+      batchObserver.accept(entry.getBatch());
     }
     if (bug == PlantedBug.NO_DEDUPLICATION && isTakingOver()) {
       deliverWithoutOutcomes(index, term, entry, offset);

@@ -2,11 +2,13 @@ package org.bilbrook.server.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.bilbrook.log.LogSettings;
 import org.bilbrook.log.LogStatus;
 import org.bilbrook.log.SimulatedReplica;
 import org.bilbrook.log.consensus.ConsensusProbe;
 import org.bilbrook.log.replica.LogReplica;
+import org.bilbrook.protocol.BatchView;
 import org.bilbrook.server.node.TopologyService;
 import org.bilbrook.server.node.admin.AdminAcceptor;
 import org.bilbrook.server.node.admin.RegistryHolder;
@@ -64,11 +66,17 @@ final class ReplicaHost extends ServiceHost {
     getContext().getTopology().setConfigurationSource(replica::getConfiguration);
     var outcomeQueries = new OutcomeQueryChannel();
     BatchDistributor distributor = ReleaseService.start(getContext(), replica, outcomeQueries);
+    SimulatedNetwork network = createNetwork();
+    Consumer<BatchView> batchObserver =
+        batch -> {
+          cluster.checker.recordCommit(batch);
+          network.chargeWork(cluster.batchCostsNs.applyAsLong(batch));
+        };
     sequencer =
         ReplicaService.startSequencer(
             getContext(),
-            createNetwork(),
-            new ObservedLog(replica, cluster.checker, cluster.bug, cluster.haltsAfterRestore),
+            network,
+            new ObservedLog(replica, batchObserver, cluster.bug, cluster.haltsAfterRestore),
             FaultyDistributor.plantBug(distributor, cluster.bug),
             outcomeQueries,
             Runnable::run);

@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.bilbrook.checker.RunDescription;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.core.clock.ClockSettings;
+import org.bilbrook.protocol.BatchView;
 import org.bilbrook.server.ingress.IngressSettings;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRegistry;
@@ -52,6 +54,9 @@ final class SimulatedCluster {
   final List<GatewayHost> gateways = new ArrayList<>();
   final List<ParticipantHost> participants = new ArrayList<>();
   final List<ResultReaderHost> readers = new ArrayList<>();
+
+  /** The CPU time that a replica's sequencer spends on a batch, beyond that for its bytes. */
+  ToLongFunction<BatchView> batchCostsNs = _ -> 0;
 
   /** Null unless the publisher labels its results. */
   ResultChecker results;

@@ -119,6 +119,7 @@ public final class SourceLink {
       long nowNs,
       long positionNs,
       int frameIntervalNs,
+      long meanReadLength,
       boolean mustEvacuate,
       IntArrayList displacedGatewayIds) {
     var gateways =
@@ -128,6 +129,7 @@ public final class SourceLink {
             .positionNs(positionNs)
             .frameIntervalNs(frameIntervalNs)
             .commitDelayNs(commitDelayNs)
+            .meanReadLength(meanReadLength)
             .isSpaceExhausted(isSpaceExhausted ? Flag.YES : Flag.NO)
             .mustEvacuate(mustEvacuate ? Flag.YES : Flag.NO)
             .displacedGatewaysCount(displacedGatewayIds.size());

@@ -47,6 +47,7 @@ public final class SourceManager {
   private final SourceLiveness liveness;
   private final IntArrayList displacedGatewayIds = new IntArrayList();
   private final IngressMeter health;
+  private final ReadMeter reads;
   private final long evictionTimeoutNs;
 
   private boolean hasNewFragment;
@@ -74,6 +75,7 @@ public final class SourceManager {
     this.health = health;
     this.sessions = sessions;
     this.merger = merger;
+    reads = new ReadMeter(sessions.getSources());
     this.dispatcher = dispatcher;
     outages = new OutageTimes(merger);
     streams = new OrderStreams(sessions, merger, dispatcher, outages, releaseActions);
@@ -190,6 +192,7 @@ public final class SourceManager {
     }
     hasNewFragment = true;
     source.receivedLength += limit - fragment.limit();
+    reads.recordFragment(limit - fragment.limit());
     long fragmentNumber = fragment.fragmentNumber();
     streams.addRuns(source, fragment, limit, isHalted);
     source.progress.onFragmentReceived(fragmentNumber);
@@ -223,7 +226,10 @@ public final class SourceManager {
 
   /** Notes the end of a duty cycle in which the leader could have taken more fragments. */
   public void recordReadyCycle() {
-    wasIdle |= !hasNewFragment;
+    if (!hasNewFragment) {
+      wasIdle = true;
+      reads.recordIdleCycle();
+    }
     hasNewFragment = false;
   }
 
@@ -265,10 +271,16 @@ public final class SourceManager {
             nowNs,
             source.isPaused ? marketClock.getTimeNs() : source.fragmentTimeNs,
             frameIntervalNs,
+            reads.computeMeanLength(),
             source.mustEvacuate(),
             source.isLeaving() ? NO_GATEWAY_IDS : displacedGatewayIds);
       }
     }
+    reads.startInterval();
+  }
+
+  public ReadMeter getReadMeter() {
+    return reads;
   }
 
   public boolean isAnyPaused() {
@@ -333,6 +345,9 @@ public final class SourceManager {
             && source.getOpenLink() != null
             && (isAwaitingGateways ? isFull : isBacklogged)
             && source.closedThroughNs > merger.getMinOpenTimeNs() + getLookaheadNs(isFull));
+    if (source.isPaused) {
+      reads.recordPause(source);
+    }
   }
 
   /**

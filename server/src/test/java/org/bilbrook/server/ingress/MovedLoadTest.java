@@ -5,24 +5,25 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.bilbrook.protocol.RefusalReason;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
-/**
- * Open bugs of the overload control, in virtual time. Each expected failure has a control that
- * passes with the same steps and without the trigger.
- */
-class OpenOverloadBugsTest {
+/** The load of a stopped worker is no overload at another. All durations are virtual. */
+class MovedLoadTest {
   @Test
   void loadedWorkerAcceptsMovedGateways() {
-    assertMoveRefusesNothing(1);
+    assertMoveRefusesNothing(1, fixture -> fixture.workerNetworks[0].close());
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/restarted-ingress-refuses-moved-load.md")
   void workerWithoutEarlierLoadAcceptsMovedGateways() {
-    assertMoveRefusesNothing(2);
+    assertMoveRefusesNothing(2, fixture -> fixture.workerNetworks[0].close());
+  }
+
+  @Test
+  void workerWithoutEarlierLoadAcceptsGatewaysOfDrainingWorker() {
+    assertMoveRefusesNothing(2, fixture -> fixture.workers[0].requestDrain());
   }
 
   /**
@@ -30,7 +31,8 @@ class OpenOverloadBugsTest {
    * gatewayIdStep} of 2 they all prefer it, so the second has carried no order, as after a restart.
    * It passes on only 3 MB/s for 200 ms, like a JVM that still compiles the order path.
    */
-  private static void assertMoveRefusesNothing(int gatewayIdStep) {
+  private static void assertMoveRefusesNothing(
+      int gatewayIdStep, Consumer<OrderEntryFixture> stopAction) {
     var fixture = new OrderEntryFixture(2);
     for (int index = 0; index < 8; index++) {
       SimulatedGateway gateway = fixture.logOn(index * gatewayIdStep);
@@ -39,7 +41,7 @@ class OpenOverloadBugsTest {
     }
     fixture.runMilliseconds(1500);
     fixture.simulation.impairLinks("ingress1", List.of("replica0"), 0, 3_000_000);
-    fixture.workerNetworks[0].close();
+    stopAction.accept(fixture);
     fixture.runMilliseconds(200);
     fixture.simulation.endImpairments();
     fixture.runMilliseconds(500);
