@@ -45,6 +45,26 @@ We did not find why. Two guesses are untested: the publisher, an unpinned JVM, t
 The checker reports one for each participant that ends before the last recorded batch, and the publisher continues after the load. Those reports' messages were not kept, so two smaller runs checked it.
 With a publisher that outlived the run, four participants lacked only the last 617 records. With one that stopped first, there was no `gap`. A publisher in the scenario file would avoid both counts.
 
+## The cost of a result
+
+The figure above covers only labelling. `bin/leader-benchmark 5 2e3 2 -DresultsPerSecond=500000` measures the whole sequencer thread, with names of 36 bytes and 600 recipients.
+These are single runs on a machine with more busy threads than CPUs, in ns of CPU time for a result. The batches' hashes were the same before and after.
+
+| Results | Before | After |
+|---|---|---|
+| In 96 topics | 550 | 400 |
+| Private | 670 | 770 |
+| In 100,000 topics | 5,400 | 1,700 |
+
+The changes were measured only together, and the private results' difference is within that machine's noise.
+
+- A buffer's hash code is linear, so names that differ in their last digits collided. `StreamKey` mixes each word.
+- The table sorted all topics to forget an eighth of them, and again for each snapshot. A list in the order of use needs no sort, and forgets the same topics.
+- A name is validated 8 bytes at a time. Each reader still validates it: all of them together take about a tenth of the time.
+
+The remaining profile is flat for few topics. SHA-256, which no design avoids, is a tenth of a mixed load. With 100,000 topics, over half is cache misses in the two tables, the leader's and the committed one.
+A flat open-addressing table would halve those misses, and was not built, since no order waits for them any longer.
+
 ## Proving that nothing is missing
 
 The plan was a counter for each stream, and the heads of the changed streams in each key. That has two defects. A head that the edge computes

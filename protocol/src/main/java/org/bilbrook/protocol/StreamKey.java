@@ -46,7 +46,7 @@ public final class StreamKey implements Comparable<StreamKey> {
       state = (state ^ word) * HASH_MULTIPLIER;
       state ^= state >>> Integer.SIZE;
     }
-    hash = (int) (state * HASH_MULTIPLIER >>> Integer.SIZE);
+    hash = (int) ((state * HASH_MULTIPLIER) >>> Integer.SIZE);
     return this;
   }
 

@@ -22,7 +22,7 @@ public final class StreamNames {
   public static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x80 * LOW_BITS;
+  private static final long HIGH_BITS = 0x8080808080808080L;
 
   /** Receives the bytes of one name, without its length. */
   @FunctionalInterface
