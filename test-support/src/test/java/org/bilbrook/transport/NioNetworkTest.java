@@ -551,6 +551,34 @@ class NioNetworkTest {
   }
 
   @Test
+  void limitedPollAcceptsConnectionsWithinLongPass() {
+    int busyCount = 10;
+    int newCount = 40;
+    InetSocketAddress address = listen(Security.PLAIN);
+    for (int index = 0; index < busyCount; index++) {
+      network.connect(address, Security.PLAIN, client);
+    }
+    waitUntil(() -> client.connections.size() + server.connections.size() == 2 * busyCount);
+    for (Connection accepted : server.connections) {
+      accepted.setHandler((source, buffer, offset, length, timeNs) -> clock.advance(1));
+    }
+    network.limitPollDuration(1);
+    client.connections.forEach(connection -> connection.send(MESSAGE, 0, 3));
+    network.flush();
+    network.poll();
+
+    // Loopback completes the TCP handshake within the connect.
+    for (int index = 0; index < newCount; index++) {
+      network.connect(address, Security.PLAIN, client);
+    }
+    while (network.hasDeferredInput()) {
+      network.poll();
+    }
+
+    assertEquals(busyCount + newCount, server.connections.size());
+  }
+
+  @Test
   void wakeupEndsWait() {
     network.wakeup();
     assertEquals(0, network.awaitAndPoll(TimeUnit.HOURS.toNanos(1)));

@@ -31,8 +31,8 @@ public interface Network extends AutoCloseable {
 
   /**
    * Makes a poll that has run for {@code maxDurationNs} defer the remaining accepted connections.
-   * The next polls read those before any other input, except from the connections that this network
-   * opened. The thread's timers then keep running under any load.
+   * The next polls read those before any other input, except from listeners and the connections
+   * that this network opened. The thread's timers then keep running under any load.
    */
   default void limitPollDuration(long maxDurationNs) {}
 

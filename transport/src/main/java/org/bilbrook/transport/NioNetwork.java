@@ -338,6 +338,9 @@ public final class NioNetwork implements Network {
       if (key.attachment() instanceof NioConnection connection
           && (maxPollDurationNs == Long.MAX_VALUE || !connection.isAccepted())) {
         connection.processReadiness();
+      } else if (key.attachment() instanceof NioListener listener) {
+        // With one turn in each pass, a long backlog holds only connections that have timed out.
+        listener.acceptConnections();
       } else if (!isPassContinued) {
         deferredKeys.add(key);
       }
@@ -362,8 +365,6 @@ public final class NioNetwork implements Network {
       connection.processReadiness();
     } else if (key.attachment() instanceof DatagramReader reader) {
       return !reader.readDatagrams() || ++datagramReadCount == MAX_DATAGRAM_READS_PER_PASS;
-    } else {
-      ((NioListener) key.attachment()).acceptConnections();
     }
     return true;
   }
