@@ -1,14 +1,20 @@
-# A noisy clock with very dense traffic loses races
+# A noisy clock with very dense traffic lost races
 
-**Open.** Found by an independent model tester. It is a cost of [the rule for bursts](../bursts.md), which 0.4.0 did not have.
+Fixed. Found by an independent model tester. It was a cost of [the rule for bursts](../bursts.md), which 0.4.0 did not have.
 
-**Symptom.** The target is 8% of six-way ties. In `BurstRace`, a clock with 500 µs of jitter wins 7.8% at 20,000 orders a second, and 1.3% at 40,000.
+**Symptom.** The target is 8% of six-way ties. In `BurstRace`, a clock with 500 µs of jitter won 7.8% at 20,000 orders a second, and 1.3% at 40,000. On an overloaded host, one with 200 µs won 4.4% at 16,000.
 
-**Cause.** The running maximum delays its orders by more than the 250 µs that a model may compensate, because every batch waits for the largest compensation.
+| Cause | Fix |
+|---|---|
+| The running maximum delayed its orders by more than the 250 µs that a model could compensate, because every batch waited for the largest compensation | The wait stays limited to 250 µs, but the compensation does not. It only cancels a delay, and the gateway's watermark trails its clock by 4.2 deviations, so its keys stay above the horizon. One that does not is clamped, as after a change of the model |
+| `OrderGaps` took the jitter's last bin for bounded. That predicts far shorter gaps than dense traffic has, so the rate was underestimated | The last bin counts as an exponential tail |
+| Gaps of 2 to 6 deviations, as from a host's stalls, lowered the estimated rate, although the leader treats them as pauses | A pause starts at 2 deviations, plus 14 mean intervals |
 
-**Unexplained.** On an overloaded host, a clock with 200 µs of jitter won 4.4% at 16,000 orders a second, where `BurstRace` gives 15%. The host's stalls probably acted as [pauses](pauses-remove-compensation.md),
-but the run was not repeated after that fix. Another run had a median penalty of 5 ms and won 0.5%; its flags were not recorded.
+[The decision](../bursts.md#dense-traffic-and-the-threshold-for-a-pause) has what each gains.
 
-**Attempts.** None. A higher limit would delay every firm's orders.
+**Cost.** More compensation raises the gain from [a pause before a race](pause-before-race.md). A new threshold offsets that: over 3 to 50 orders per deviation, the largest share fell from 69 to 61%. At 500 µs and 100,000 orders a second it rose from 56 to 61%.
+With a pause of four deviations at 40,000 orders a second, it rose from 26 to 30%.
 
-**Test.** An expected failure in `BurstRaceTest`.
+**Unexplained.** One run on an overloaded host had a median penalty of 5 ms and won 0.5%; its flags were not recorded.
+
+**Test.** `BurstRaceTest.gatewayWithVeryDenseTrafficWinsItsShare` and `gatewayWithOnOffTrafficWinsItsShare`.

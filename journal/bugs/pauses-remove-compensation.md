@@ -20,6 +20,6 @@ Share in `BurstRace` at 500 µs of jitter and 6,000 orders a second. It was not 
 | 5; 37 ms | 6.2% | 12.3% |
 | 5; 10 s | 9.3% | 9.3% |
 
-**Cost.** One comparison for each order, and one division for each frame with orders. [Very dense traffic](dense-traffic-loses-races.md) still loses.
+**Cost.** One comparison for each order, and one division for each frame with orders. [Very dense traffic](dense-traffic-loses-races.md) was a separate bug.
 
 **Test.** `BurstRaceTest.gatewayWithOnOffTrafficWinsItsShare`.

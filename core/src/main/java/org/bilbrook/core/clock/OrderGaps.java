@@ -11,14 +11,17 @@ import org.bilbrook.protocol.OrderRecord;
  * weighted by length, is the mean distance from a random instant to the next such time. An order's
  * <i>delay</i> is the distance by which an earlier time exceeds its own.
  *
- * <p>A <i>pause</i> is a gap far longer than both the jitter and the mean order interval. One pause
- * would dominate the weighted mean, so pauses count only if they cover most of the time. The
- * leader's sequence rule adds the compensation back to an order that follows one.
+ * <p>A <i>pause</i> is a gap that steady traffic with this jitter hardly ever has. One pause would
+ * dominate the weighted mean, so pauses count only if they cover most of the time. The leader's
+ * sequence rule adds the compensation back to an order that follows one.
  */
 public final class OrderGaps {
   private static final double TIME_CONSTANT_NS = 1e9;
   private static final int GRID_SIZE = 48;
   private static final int BISECTION_COUNT = 14;
+
+  /** The grid ends this many widths of the jitter's last bin after that bin's start. */
+  private static final int TAIL_WIDTH_COUNT = 5;
 
   /** Allows for the noise of the mean delay. */
   private static final double DELAY_TOLERANCE = 1.1;
@@ -27,8 +30,8 @@ public final class OrderGaps {
   private static final double MIN_ARRIVAL_DENSITY = 0.05;
 
   // A pause exceeds this many deviations of the jitter, plus this many mean order intervals.
-  private static final double PAUSE_DEVIATION_COUNT = 6;
-  private static final double PAUSE_INTERVAL_COUNT = 6;
+  private static final double PAUSE_DEVIATION_COUNT = 2;
+  private static final double PAUSE_INTERVAL_COUNT = 14;
 
   /** Pauses that cover at most this share of the time are excluded from the steady rate. */
   private static final double MAX_EXCLUDED_PAUSE_SHARE = 0.7;
@@ -107,7 +110,8 @@ public final class OrderGaps {
       minDistanceNs = squareSum / gapSumNs / 2;
       highRate *= totalNs / gapSumNs;
     }
-    double stepNs = widthNs / GRID_SIZE;
+    double stepNs =
+        (widthNs + (TAIL_WIDTH_COUNT - 1) * getLastBinWidthNs(jitterKnotsNs)) / GRID_SIZE;
     double[] excessesNs = computeExcessesNs(jitterKnotsNs, stepNs);
     if (isRatePossible(highRate, minDistanceNs, excessesNs, stepNs)) {
       return 1e9 * highRate;
@@ -123,13 +127,26 @@ public final class OrderGaps {
     return 1e9 * lowRate;
   }
 
-  /** Returns {@code E[max(J - x, 0)]} for jitter J, from its highest knot x down in half steps. */
+  private static double getLastBinWidthNs(int[] knotsNs) {
+    return (double) knotsNs[knotsNs.length - 1] - knotsNs[knotsNs.length - 2];
+  }
+
+  /**
+   * Returns {@code E[max(J - x, 0)]} for jitter J, with x descending in half steps to the lowest
+   * knot. The last bin counts as an exponential tail with the same mean, because in dense traffic
+   * that tail causes all gaps, and a bounded one would predict far shorter gaps.
+   */
   private static double[] computeExcessesNs(int[] knotsNs, double stepNs) {
     int binCount = knotsNs.length - 1;
+    double tailMeanNs = getLastBinWidthNs(knotsNs) / 2;
     double[] excessesNs = new double[2 * GRID_SIZE + 1];
     for (int index = 0; index < excessesNs.length; index++) {
-      double valueNs = knotsNs[binCount] - index * stepNs / 2;
-      for (int bin = binCount - 1; bin >= 0 && knotsNs[bin + 1] > valueNs; bin--) {
+      double valueNs = knotsNs[0] + (2 * GRID_SIZE - index) * stepNs / 2;
+      double depthNs = valueNs - knotsNs[binCount - 1];
+      excessesNs[index] =
+          (depthNs > 0 ? tailMeanNs * Math.exp(-depthNs / tailMeanNs) : tailMeanNs - depthNs)
+              / binCount;
+      for (int bin = binCount - 2; bin >= 0 && knotsNs[bin + 1] > valueNs; bin--) {
         double highNs = knotsNs[bin + 1];
         double lowNs = Math.max(valueNs, knotsNs[bin]);
         double share = (highNs - lowNs) / (highNs - knotsNs[bin]) / binCount;

@@ -50,9 +50,6 @@ public final class ModelBuilder {
 
   private static final int MIN_PENALTY_ERROR_NS = 500;
 
-  /** Limits a shape offset less its penalty, because every batch waits for the largest one. */
-  private static final int MAX_EARLY_SHIFT_NS = 250_000;
-
   private final Map<Integer, Residual> residualByGateway = new HashMap<>();
 
   /**
@@ -239,18 +236,24 @@ public final class ModelBuilder {
       GatewayModel entry = entries.get(gatewayId);
       if (entry != null) {
         int offsetNs = entry.getShapeOffsetNs();
-        int penaltyNs = limitEarlyShift(offsetNs, racePenalty.computePenaltyNs(residual, offsetNs));
+        SequenceRule rule = racePenalty.createSequenceRule(residual, offsetNs);
+        int penaltyNs =
+            limitEarlyShift(offsetNs, racePenalty.computePenaltyNs(residual, offsetNs), rule);
         entries.put(
             gatewayId,
             new GatewayModel(entry.getFlags(), offsetNs, penaltyNs, entry.copyKnotsNs()));
-        rules.put(gatewayId, racePenalty.createSequenceRule(residual, offsetNs));
+        rules.put(gatewayId, rule);
       }
     }
   }
 
-  /** Returns {@code penaltyNs}, raised as far as {@link #MAX_EARLY_SHIFT_NS} requires. */
-  private static int limitEarlyShift(int shapeOffsetNs, int penaltyNs) {
-    return Math.max(penaltyNs, shapeOffsetNs - MAX_EARLY_SHIFT_NS);
+  /**
+   * Returns {@code penaltyNs}, raised until the key of an order after a pause precedes its time by
+   * at most {@link PreparedModel#MAX_EARLY_SHIFT_NS}.
+   */
+  private static int limitEarlyShift(int shapeOffsetNs, int penaltyNs, SequenceRule rule) {
+    return Math.max(
+        penaltyNs, shapeOffsetNs - rule.pausePenaltyNs() - PreparedModel.MAX_EARLY_SHIFT_NS);
   }
 
   private static GatewayModel createEntry(
@@ -259,7 +262,7 @@ public final class ModelBuilder {
     return new GatewayModel(
         flags,
         shapeOffsetNs,
-        limitEarlyShift(shapeOffsetNs, penaltyNs),
+        limitEarlyShift(shapeOffsetNs, penaltyNs, SequenceRule.NONE),
         shiftKnots(quantilesNs, -shapeOffsetNs));
   }
 
@@ -325,17 +328,16 @@ public final class ModelBuilder {
     var racePenalty = new RacePenalty(model.getEntries().values(), model.getDefaultEntry());
     for (Residual residual : residuals) {
       GatewayModel entry = model.getEntry(residual.summary().gatewayId());
+      int offsetNs = entry.getShapeOffsetNs();
+      SequenceRule rule = racePenalty.createSequenceRule(residual, offsetNs);
       int errorNs =
-          limitEarlyShift(
-                  entry.getShapeOffsetNs(),
-                  racePenalty.computePenaltyNs(residual, entry.getShapeOffsetNs()))
+          limitEarlyShift(offsetNs, racePenalty.computePenaltyNs(residual, offsetNs), rule)
               - entry.getPenaltyNs();
       double maxErrorNs = MAX_PENALTY_ERROR_RATIO * residual.shape().getDeviationNs();
       // A new leader has the compensations of the logged model, but not its sequence rules.
       boolean isRuleMissing =
           !current.getSequenceRules().containsKey(residual.summary().gatewayId())
-              && racePenalty.createSequenceRule(residual, entry.getShapeOffsetNs()).pausePenaltyNs()
-                  > 0;
+              && rule.pausePenaltyNs() > 0;
       if (isRuleMissing || Math.abs(errorNs) > Math.max(MIN_PENALTY_ERROR_NS, maxErrorNs)) {
         return true;
       }

@@ -19,6 +19,9 @@ public final class PreparedModel {
   /** Standard deviation assumed for a gateway whose clock has not been learned yet. */
   static final int DEFAULT_DEVIATION_NS = 25_000;
 
+  /** Limits {@link #getMaxEarlyShiftNs}, because every batch waits for that long. */
+  static final int MAX_EARLY_SHIFT_NS = 250_000;
+
   /** A median that is an integer up to rounding error is an even pair, which is not swapped. */
   private static final double MARGIN_TOLERANCE_NS = 0.01;
 
@@ -143,7 +146,10 @@ public final class PreparedModel {
     return movementBoundsNs[gatewayId];
   }
 
-  /** Returns the most by which a key can be earlier than its ingress time; not negative. */
+  /**
+   * Returns how far the horizon must trail the closed slots; not negative. A larger shift only
+   * compensates the delay of the {@link SequenceRule}, which keeps its keys above the horizon.
+   */
   public int getMaxEarlyShiftNs() {
     return maxEarlyShiftNs;
   }
@@ -258,7 +264,7 @@ public final class PreparedModel {
       penaltiesNs[gatewayId] = entry.getPenaltyNs();
       maxShiftNs = Math.max(maxShiftNs, entry.getShapeOffsetNs() - entry.getPenaltyNs());
     }
-    return maxShiftNs;
+    return Math.min(maxShiftNs, MAX_EARLY_SHIFT_NS);
   }
 
   /**

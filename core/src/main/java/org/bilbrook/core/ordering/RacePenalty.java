@@ -38,8 +38,8 @@ final class RacePenalty {
   private static final int WAIVED_SLEW_PENALTY_NS = 14_000;
 
   // A pause is a gap of this many deviations of the jitter, plus this many mean order intervals.
-  private static final double PAUSE_DEVIATION_COUNT = 1.5;
-  private static final double PAUSE_INTERVAL_COUNT = 1;
+  private static final double PAUSE_DEVIATION_COUNT = 1;
+  private static final double PAUSE_INTERVAL_COUNT = 2;
 
   /** The earliest of the other gateways' residuals in a race. */
   private record Competitor(Shape shape, int medianNs) {

@@ -7,6 +7,7 @@ import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A noisy clock's share of six-way ties does not depend on how its gateway sends orders. */
 class BurstRaceTest {
@@ -50,6 +51,8 @@ class BurstRaceTest {
     "500, 6000, 1003, 100, 0.02",
     "500, 6000, 103, 50, 0.05",
     "500, 6000, 103, 50, 0.15",
+    "500, 40000, 11, 3, 0",
+    "500, 40000, 31, 2, 0",
     "200, 15000, 1003, 100, 0",
     "50, 60000, 1003, 100, 0"
   })
@@ -73,10 +76,10 @@ class BurstRaceTest {
     assertTrue(result.winShare() <= 0.3, result.toString());
   }
 
-  @Test
-  @ExpectedFailure("journal/bugs/dense-traffic-loses-races.md")
-  void gatewayWithVeryDenseTrafficWinsItsShare() {
-    gatewayWithOnOffTrafficWinsItsShare(500, 40_000, 1, 0, 0);
+  @ParameterizedTest
+  @ValueSource(doubles = {20_000, 40_000, 100_000})
+  void gatewayWithVeryDenseTrafficWinsItsShare(double ordersPerSecond) {
+    gatewayWithOnOffTrafficWinsItsShare(500, ordersPerSecond, 1, 0, 0);
   }
 
   @Test
