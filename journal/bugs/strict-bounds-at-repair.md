@@ -1,13 +1,17 @@
-# Strict reported bounds break at a clock repair
+# Strict reported bounds broke at a clock repair
 
-**Open.** Found by an independent model tester.
+Fixed. Found by an independent model tester.
 
-**Symptom.** With `strict_reported_bounds`, a clock that is 400 µs fast and reports 500 µs signals a step to the true time, and then reports 20 µs. Its next orders are up to 363 µs late, without a flag.
-In 30 repairs, 13 pairs were inverted beyond their reports. Declared bounds hold.
+**Symptom.** With `strict_reported_bounds`, a clock that was 400 µs fast and reported 500 µs signalled a step to the true time, and then reported 20 µs. Its next orders were up to 363 µs late, without a flag.
+In 30 repairs, 13 pairs were inverted beyond their reports. Declared bounds held.
 
-**Cause.** The order before the step keeps its error of 400 µs, because [the frame of a step has no correction](strict-bounds-at-step.md). A gateway's times ascend, so the ingress or `SequenceRule` raises the next orders to that time, beyond their narrower report.
+**Cause.** The order before the step kept its error of 400 µs, because [the frame of a step has no correction](strict-bounds-at-step.md). A gateway's times ascend, so the ingress or `SequenceRule` raised the next orders to that time, beyond their narrower report.
 
-**Attempts.** None was implemented. Keeping both the gateway's sequence and the narrower report requires an earlier time for the order before the step.
-A general rule that lets a later order advance an earlier one [lets bursts win races](bursts-win-races.md).
+**Fix.** In the frame of a signalled backward step that widens no report, `StampRepair` lowers each stamp to the earliest later stamp or the probe's reading, by at most the step. A later order's stamp is within the narrower report of a later true time,
+so the earlier order stays within its own report. A general rule of that kind [lets bursts win races](bursts-win-races.md). This one applies only under that setting, to a frame whose stamps are uncorrected anyway.
 
-**Test.** An expected failure in `BurstOrderingTest`.
+**Cost.** The frame's declared bound grows by the distance. An order that is stamped after the probe's reading, and still enters that frame, is early by that delay, which is long only if the client's thread stalls just then.
+
+**Not covered.** An order of an earlier frame whose error was left uncorrected, as on a path longer than the report, still raises the orders after the repair. It has left the ingress before the step is known.
+
+**Test.** `ClockStepTest.strictModeKeepsNarrowedReportAfterRepair`, from the client to the feed. It replaces an expected failure that gave the leader the uncorrected stamps directly.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** The limit comes last, and intersects those of the two probes around the frame's orders, or of all probes in a backlog. The first frame and a frame with a signalled step get no correction.
 
-**Cost.** One frame at each step keeps its stamps' own error. [A step that narrows the report](strict-bounds-at-repair.md) still breaks it.
+**Cost.** One frame at each step keeps its stamps' own error. [A step that narrows the report](strict-bounds-at-repair.md) needed another fix.
 
 **Test.** `GatewayClockEstimatorTest.strictModeKeepsResidualWithinReportAcrossSteps`.

@@ -68,6 +68,9 @@ public final class GatewayClockEstimator {
   private double earlierMinCorrectionNs = Double.NEGATIVE_INFINITY;
   private double earlierMaxCorrectionNs = Double.POSITIVE_INFINITY;
   private int stepCount;
+  private long previousDifferenceNs;
+  private double previousReportedNs;
+  private long repairStepNs;
 
   private double decayedOrderCount;
   private double stampPosition = 0.5;
@@ -144,6 +147,7 @@ public final class GatewayClockEstimator {
             ? errorNs + (double) excessDelayNs
             : estimator.clampToBracket(selectErrorNs(), settings.maxWindowNs() / 2.0);
     if (settings.strictReportedBounds()) {
+      measureRepairStep(probe, isFirstProbe);
       errorNs = limitErrorToReports(probe, isFirstProbe);
     }
     long readingNs = probe.getReadingNs() - Math.round(estimator.getReadingJitterNs());
@@ -202,6 +206,14 @@ public final class GatewayClockEstimator {
   /** Returns the learned error: an order's time is its stamp minus this. */
   public long getCorrectionNs() {
     return correctionNs;
+  }
+
+  /**
+   * Returns how far an order of this frame may be lowered to the stamp of a later one. That is 0,
+   * except under strict_reported_bounds at a signalled backward step that widens no report.
+   */
+  public long getRepairStepNs() {
+    return repairStepNs;
   }
 
   /** Returns the correction less the market offset. */
@@ -420,6 +432,21 @@ public final class GatewayClockEstimator {
     return Double.isInfinite(reportedNs) || settings.strictReportedBounds()
         ? estimateNs
         : keepTailsWithinReport(estimateNs, reportedNs);
+  }
+
+  /** A probe reports the wider of the bounds before and after a step. */
+  private void measureRepairStep(Probe probe, boolean isFirstProbe) {
+    long differenceNs = probe.getReadingNs() - probe.getMonotonicNs();
+    double reportedNs = estimator.getReportedBoundNs();
+    boolean isRepair =
+        !isFirstProbe
+            && probe.getStepCount() != stepCount
+            && reportedNs <= previousReportedNs
+            && isPenaltyWaived();
+    double stepNs = (double) (previousDifferenceNs - differenceNs);
+    repairStepNs = isRepair ? (long) Numbers.clamp(stepNs, 0, 2 * reportedNs) : 0;
+    previousDifferenceNs = differenceNs;
+    previousReportedNs = reportedNs;
   }
 
   /**

@@ -58,6 +58,7 @@ final class OffsetEstimator {
   private boolean hasBlockJumped;
   private boolean hasNewBlock;
   private int stepCount;
+  private boolean wasStepSignalled;
   private long nextStepProbeCount;
   private long echoNs;
   private long previousBaseNs;
@@ -554,7 +555,11 @@ final class OffsetEstimator {
   }
 
   private void addReading(Probe probe, long baseNs, double elapsedNs) {
-    if (probe.getStepCount() != stepCount) {
+    boolean isStepSignalled = probe.getStepCount() != stepCount;
+    // At least every second reading must count as jitter, whose scale decides what an outlier is.
+    boolean isStepExpected = isStepSignalled && !wasStepSignalled;
+    wasStepSignalled = isStepSignalled;
+    if (isStepSignalled) {
       if (probeCount >= nextStepProbeCount) {
         readings.reset();
       }
@@ -562,7 +567,7 @@ final class OffsetEstimator {
       nextStepProbeCount = probeCount + MIN_STEP_INTERVAL_PROBE_COUNT;
     }
     long differenceNs = probe.getReadingNs() - probe.getMonotonicNs() - firstDifferenceNs;
-    readings.addReading(timeNs, (double) differenceNs);
+    readings.addReading(timeNs, (double) differenceNs, isStepExpected);
     readingJitterNs = (double) differenceNs - readings.getOffsetNs();
     double offsetNs = (double) (probe.getReadingNs() - baseNs - originNs) - readingJitterNs;
     if (Math.abs(offsetNs - localOffsetNs) > MIN_JUMP_NS + MAX_OSCILLATOR_RATE * elapsedNs) {

@@ -57,8 +57,9 @@ final class ReadingTracker {
    *
    * @param monotonicNs the host's monotonic time
    * @param differenceNs the reading minus that time
+   * @param isStepExpected whether an outlier is a step without a second reading that confirms it
    */
-  void addReading(double monotonicNs, double differenceNs) {
+  void addReading(double monotonicNs, double differenceNs, boolean isStepExpected) {
     double elapsedNs = Math.max(0, monotonicNs - timeNs);
     timeNs = monotonicNs;
     double changeNs = differenceNs - previousDifferenceNs - rate * elapsedNs;
@@ -80,8 +81,9 @@ final class ReadingTracker {
     double score = residualNs / Math.sqrt(residualVariance);
     boolean isOutlier = Math.abs(score) > OUTLIER_SCORE;
     outlierNs = Math.max(OUTLIER_DECAY * outlierNs, isOutlier ? Math.abs(residualNs) : 0);
-    if (isOutlier && wasOutlier && Math.abs(changeNs) < Math.abs(residualNs) / 2) {
-      // Two outliers that agree are a step, or a ramp too steep for the filter.
+    // Two outliers that agree are a step, or a ramp too steep for the filter.
+    boolean isConfirmed = wasOutlier && Math.abs(changeNs) < Math.abs(residualNs) / 2;
+    if (isOutlier && (isStepExpected || isConfirmed)) {
       rateVariance = Math.max(rateVariance, INITIAL_RATE_VARIANCE);
       restartAt(differenceNs);
       return;

@@ -233,6 +233,44 @@ class GatewayClockEstimatorTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 10})
+  void frequentSignalledStepsAreNoJitter(int framesPerStep) {
+    var gateway = new SimulatedGateway(7, new ClockSettings(60_000, 5_000_000, true));
+    gateway.isFitted = true;
+    gateway.frameIntervalUs = 10_000;
+    gateway.offsetUs = timeS -> 0;
+    gateway.reportedBoundUs = timeS -> 20;
+    gateway.runUntil(4);
+    gateway.clearStatistics();
+
+    for (int index = 0; index < 60; index++) {
+      boolean isFast = index % 2 == 0;
+      gateway.offsetUs = timeS -> isFast ? 400 : 0;
+      gateway.reportedBoundUs = timeS -> isFast ? 500 : 20;
+      gateway.stepCount++;
+      gateway.maxResidualUs = 0;
+      gateway.runUntil(gateway.getTimeS() + (framesPerStep - 0.5) * 0.01);
+      assertTrue(gateway.maxResidualUs <= (isFast ? 500 : 20), "residual " + gateway.maxResidualUs);
+    }
+    assertEquals(Set.of(ClockStatus.HEALTHY), gateway.statuses);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 10})
+  void signallingFrequentStepsHidesNoJitter(int framesPerSignal) {
+    SimulatedGateway gateway = createGateway(8);
+    gateway.jitterUs = timeS -> 200;
+    gateway.reportedBoundUs = timeS -> -1;
+    while (gateway.getTimeS() < 4) {
+      gateway.stepCount++;
+      gateway.runUntil(gateway.getTimeS() + (framesPerSignal - 0.5) * 0.001);
+    }
+
+    assertEquals(ClockStatus.HIGH_DEVIATION, gateway.estimator.getStatus());
+    assertEquals(-373_000, gateway.estimator.createSummary().jitterKnotsNs()[1], 60_000);
+  }
+
   @Test
   void signallingStepsInEveryProbeHidesNoJitter() {
     SimulatedGateway gateway = createGateway(8);

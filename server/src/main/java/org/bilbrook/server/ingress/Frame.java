@@ -39,6 +39,9 @@ final class Frame {
   /** The most by which a stamp precedes that of an earlier order in this frame. */
   long maxInversionNs;
 
+  /** The most by which {@link StampRepair} has lowered a stamp. */
+  long maxLoweringNs;
+
   /** Decodes a message and checks every record's length, or throws {@link FormatException}. */
   void decode(DirectBuffer message, int offset, int length, boolean isPublisher) {
     hasResults = isPublisher;
@@ -50,6 +53,7 @@ final class Frame {
         GatewayMessages.checkBlock(message, offset, length, FrameDecoder.BLOCK_LENGTH);
     decoder.wrap(message, blockOffset, FrameDecoder.BLOCK_LENGTH, FrameDecoder.SCHEMA_VERSION);
     buffer = message;
+    maxLoweringNs = 0;
     firstGatewaySequence = decoder.firstGatewaySequence();
     confirmedGatewaySequence = decoder.confirmedGatewaySequence();
     baseStampNs = decoder.baseTimeNs();
@@ -86,6 +90,14 @@ final class Frame {
     }
     firstGatewaySequence += count;
     orderCount -= count;
+    scanRecords();
+  }
+
+  /** Refers to a copy of the records whose stamps are lower by up to {@code loweringNs}. */
+  void replaceRecords(DirectBuffer records, long loweringNs) {
+    buffer = records;
+    recordsOffset = 0;
+    maxLoweringNs = loweringNs;
     scanRecords();
   }
 

@@ -36,6 +36,7 @@ final class FrameProcessor {
   private final FragmentQueue fragments;
   private final IngressMonitor monitor;
   private final WorkerClocks clocks;
+  private final StampRepair stampRepair = new StampRepair();
   private final DeferredReplies deferredReplies = new DeferredReplies();
   private long drainTimeNs;
 
@@ -193,6 +194,9 @@ final class FrameProcessor {
       session.rangeCheck.recordProbe(isOutOfRange, isDueToReadDelay, marketTimeNs, marketClock);
     }
     if (frame.orderCount > 0) {
+      if (session.estimator.getRepairStepNs() > 0) {
+        stampRepair.lowerStamps(frame, session.estimator.getRepairStepNs());
+      }
       admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs, queueDelayNs);
       session.pace.stampPosition.recordFrame(session.estimator.getStampPosition());
       pacer.recordStamps(session.pace, session.estimator.getBackdatingDetector(), receiveTimeNs);

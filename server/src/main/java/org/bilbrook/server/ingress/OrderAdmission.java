@@ -321,7 +321,10 @@ final class OrderAdmission {
     long jitterExtentNs = session.estimator.getJitterExtentNs();
     boolean isRaised = minOffsetNs < floorOffsetNs || frame.maxInversionNs > jitterExtentNs;
     long boundNs =
-        session.estimator.getBoundNs() + session.jumpAllowance.getAllowanceNs() + handoverBoundNs;
+        session.estimator.getBoundNs()
+            + session.jumpAllowance.getAllowanceNs()
+            + handoverBoundNs
+            + frame.maxLoweringNs;
     long baseOffsetNs = 0;
     if (isRaised) {
       // The stamps may be honest and submitted late, so the bound covers the distance moved. An old

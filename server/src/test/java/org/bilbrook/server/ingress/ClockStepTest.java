@@ -3,16 +3,20 @@ package org.bilbrook.server.ingress;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.bilbrook.core.clock.ClockSettings;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Signalled steps that no probe's reading shows. The reported bound is true at every instant. */
+/** Signalled steps between two probes. The reported bound is true at every instant. */
 class ClockStepTest {
   private static final long STEP_NS = 2_500_000;
 
@@ -66,6 +70,57 @@ class ClockStepTest {
     Committed order = fixture.leader.readFeed().getFirst();
     long errorNs = Math.abs(order.correctedTimeNs() - trueTimeNs.get());
     assertTrue(errorNs <= order.declaredBoundNs(), order + " has error " + errorNs);
+  }
+
+  /** Orders are 100 us apart, so those before a repair have later stamps than those after it. */
+  @ParameterizedTest
+  @ValueSource(longs = {400_000, 2_000_000})
+  void strictModeKeepsNarrowedReportAfterRepair(long errorNs) {
+    var strictFixture = new OrderEntryFixture(1);
+    ClockSettings defaults = ClockSettings.DEFAULTS;
+    strictFixture.clockSettings =
+        new ClockSettings(defaults.maxClockDeviationNs(), defaults.maxWindowNs(), true);
+    strictFixture.workerNetworks[0].close();
+    strictFixture.startWorker(0);
+    gateway = strictFixture.logOn(0);
+    for (int gatewayId = 1; gatewayId <= 4; gatewayId++) {
+      strictFixture.logOn(gatewayId);
+    }
+    strictFixture.runMilliseconds(3500);
+    gateway.setOrderRate(1000);
+    record Expected(long trueTimeNs, long reportNs) {}
+    Map<Long, Expected> expectedByTag = new HashMap<>();
+
+    for (int repair = 0; repair < 20; repair++) {
+      stepClock(errorNs);
+      // The repairs have every phase in the frame interval.
+      strictFixture.simulation.runFor(200_000_000 + 100_000L * repair);
+      // A scheduled order has the stamp of its due time, and so could precede an earlier order.
+      gateway.setOrderRate(0);
+      for (int index = 0; index < 12; index++) {
+        if (index == 6) {
+          stepClock(0);
+        }
+        expectedByTag.put(
+            gateway.submitOrder(0),
+            new Expected(strictFixture.marketClock.getTimeNs(), gateway.reportedBoundNs));
+        strictFixture.simulation.runFor(100_000);
+      }
+      gateway.setOrderRate(1000);
+      strictFixture.runMilliseconds(200);
+    }
+    strictFixture.drainAndVerify();
+
+    assertEquals(Map.of(), gateway.refusals);
+    List<Committed> feed = strictFixture.leader.readFeed();
+    expectedByTag.forEach(
+        (tag, expected) -> {
+          Committed order = feed.get(Math.toIntExact(tag - 1));
+          long residualNs = Math.abs(order.correctedTimeNs() - expected.trueTimeNs());
+          assertTrue(
+              residualNs <= Math.min(expected.reportNs(), order.declaredBoundNs()),
+              order + " has error " + residualNs);
+        });
   }
 
   private void stepClock(long errorNs) {

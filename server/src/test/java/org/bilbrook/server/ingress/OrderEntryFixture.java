@@ -43,6 +43,10 @@ final class OrderEntryFixture {
   final List<SimulatedGateway> gateways = new ArrayList<>();
   final IngressWorker[] workers;
   final SimulatedNetwork[] workerNetworks;
+
+  /** Applies to the workers that start later. */
+  ClockSettings clockSettings = ClockSettings.DEFAULTS;
+
   private final IngressSettings settings;
   private final List<Firm> firms = new ArrayList<>();
   private FirmRegistry registry;
@@ -120,7 +124,7 @@ final class OrderEntryFixture {
             Security.PLAIN,
             REPLICAS.stream().map(it -> new IngressConfig.Replica(it, Security.PLAIN)).toList(),
             settings,
-            ClockSettings.DEFAULTS,
+            clockSettings,
             workerClock,
             () -> registry,
             simulation.getRandom());
