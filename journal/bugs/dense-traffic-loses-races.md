@@ -10,7 +10,8 @@ Fixed. Found by an independent model tester. It was a cost of [the rule for burs
 | `OrderGaps` took the jitter's last bin for bounded. That predicts far shorter gaps than dense traffic has, so the rate was underestimated | The last bin counts as an exponential tail |
 | Gaps of 2 to 6 deviations, as from a host's stalls, lowered the estimated rate, although the leader treats them as pauses | A pause starts at 2 deviations, plus 14 mean intervals |
 
-[The decision](../bursts.md#dense-traffic-and-the-threshold-for-a-pause) has what each gains.
+[The decision](../bursts.md#dense-traffic-and-the-threshold-for-a-pause) has what each gains. On real processes of an overloaded host, at 500 µs and a nominal 40,000 orders a second, one run without the last fix won 6% of 1,594 ties,
+and one with it 17% of 1,019. That run had 6 mean intervals in place of 14.
 
 **Cost.** More compensation raises the gain from [a pause before a race](pause-before-race.md). A new threshold offsets that: over 3 to 50 orders per deviation, the largest share fell from 69 to 61%. At 500 µs and 100,000 orders a second it rose from 56 to 61%.
 With a pause of four deviations at 40,000 orders a second, it rose from 26 to 30%.

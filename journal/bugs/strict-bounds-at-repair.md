@@ -1,6 +1,6 @@
 # Strict reported bounds broke at a clock repair
 
-Fixed. Found by an independent model tester.
+Fixed for the frame of the step. Found by an independent model tester.
 
 **Symptom.** With `strict_reported_bounds`, a clock that was 400 µs fast and reported 500 µs signalled a step to the true time, and then reported 20 µs. Its next orders were up to 363 µs late, without a flag.
 In 30 repairs, 13 pairs were inverted beyond their reports. Declared bounds held.
@@ -13,5 +13,7 @@ so the earlier order stays within its own report. A general rule of that kind [l
 **Cost.** The frame's declared bound grows by the distance. An order that is stamped after the probe's reading, and still enters that frame, is early by that delay, which is long only if the client's thread stalls just then.
 
 **Not covered.** An order of an earlier frame whose error was left uncorrected, as on a path longer than the report, still raises the orders after the repair. It has left the ingress before the step is known.
+
+On real processes of an overloaded host, with 50 repairs in 10 s, one run inverted 7 pairs by up to 233 µs, and another none. Those pairs were not traced.
 
 **Test.** `ClockStepTest.strictModeKeepsNarrowedReportAfterRepair`, from the client to the feed. It replaces an expected failure that gave the leader the uncorrected stamps directly.
