@@ -48,9 +48,10 @@ public final class SimulatedNetwork implements Network {
     return host;
   }
 
-  /** Returns the heap bytes that the send queues of its connections occupy. */
-  public long getSendQueueCapacity() {
-    return connections.stream().mapToLong(it -> it.outbound.getBuffer().capacity()).sum();
+  /** Returns the heap bytes that the queues of its connections and their pool occupy. */
+  public long getQueueCapacity() {
+    return connections.stream().mapToLong(Connection::getQueueCapacity).sum()
+        + scheduler.getQueuePool().getPooledBytes();
   }
 
   /** Calls {@code agent.onStart()}, and from now on runs it after each poll. */
@@ -146,6 +147,11 @@ public final class SimulatedNetwork implements Network {
   }
 
   /** The duration of a poll is the CPU time that it has been charged. */
+  @Override
+  public void limitPooledBytes(long maxBytes) {
+    scheduler.getQueuePool().limitPooledBytes(maxBytes);
+  }
+
   @Override
   public void limitPollDuration(long maxDurationNs) {
     maxPollDurationNs = maxDurationNs;

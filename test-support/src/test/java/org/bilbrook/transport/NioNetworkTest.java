@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLSocket;
 import org.agrona.CloseHelper;
@@ -79,6 +80,54 @@ class NioNetworkTest {
     waitUntil(() -> server.messages.size() == expectedMessages.size());
 
     assertArrayEquals(expectedMessages.toArray(), server.messages.toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversSharedBodiesInOrderWithOtherMessages(boolean isTls) {
+    Connection connection = connectPair(isTls);
+    var random = new Random(1);
+    var expectedMessages = new ArrayList<byte[]>();
+    for (int i = 0; i < 400; i++) {
+      var message = new byte[random.nextInt(1 << (1 + random.nextInt(20)))];
+      random.nextBytes(message);
+      expectedMessages.add(message);
+      DirectBuffer source =
+          random.nextBoolean() ? copyToDirect(message) : new UnsafeBuffer(message);
+      int split = Math.min(message.length, random.nextInt(3) * 8);
+      var body = new SharedBody(source, split, message.length - split, () -> true);
+      boolean isShared = random.nextBoolean();
+      waitUntil(
+          () ->
+              isShared
+                  ? connection.sendShared(source, 0, split, body)
+                  : connection.send(source, 0, message.length));
+    }
+    connection.closeAfterFlush("done");
+
+    waitUntil(() -> !server.closeReasons.isEmpty());
+
+    assertArrayEquals(expectedMessages.toArray(), server.messages.toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsOnePartOfSharedBodyAndClosesIfItChanges(boolean isChanged) {
+    Connection connection = connectPair(false);
+    server.getConnection().setMaxMessageLength(64 << 20);
+    server.getConnection().setReadEnabled(false);
+    var source = new UnsafeBuffer(new byte[48 << 20]);
+    var isIntact = new AtomicBoolean(true);
+    connection.sendShared(
+        source, 0, 0, new SharedBody(source, 0, source.capacity(), isIntact::get));
+    network.poll();
+    assertEquals(SharedBody.PART_LENGTH, connection.getQueueCapacity());
+
+    isIntact.set(!isChanged);
+    server.getConnection().setReadEnabled(true);
+    waitUntil(() -> !server.closeReasons.isEmpty() || !server.messages.isEmpty());
+
+    assertEquals(isChanged ? 0 : 1, server.messages.size());
   }
 
   @ParameterizedTest

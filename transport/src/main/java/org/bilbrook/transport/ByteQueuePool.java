@@ -34,12 +34,21 @@ final class ByteQueuePool {
   /** The lowest size of each stack since the last trim. */
   private final int[] unusedCounts = new int[Integer.SIZE];
 
+  private long maxPooledBytes = MAX_POOLED_BYTES;
   private long pooledBytes;
 
   ByteQueuePool() {
     for (int i = 0; i < unusedCounts.length; i++) {
       stacks.add(new ArrayDeque<>(1));
     }
+  }
+
+  void limitPooledBytes(long maxBytes) {
+    maxPooledBytes = Math.min(MAX_POOLED_BYTES, maxBytes);
+  }
+
+  long getPooledBytes() {
+    return pooledBytes;
   }
 
   Storage acquire(long minCapacity) {
@@ -62,7 +71,7 @@ final class ByteQueuePool {
     int capacity = storage.buffer.capacity();
     if (capacity > 0
         && capacity <= MAX_POOLED_CAPACITY
-        && pooledBytes + capacity <= MAX_POOLED_BYTES) {
+        && pooledBytes + capacity <= maxPooledBytes) {
       pooledBytes += capacity;
       stacks.get(Integer.numberOfTrailingZeros(capacity)).addFirst(storage);
     }

@@ -57,6 +57,16 @@ public interface Connection {
   }
 
   /**
+   * Like {@link #send(DirectBuffer, int, int, DirectBuffer, int, int)}, but may keep a reference to
+   * {@code body}, and copy it in parts as the socket takes them. The connection closes if the body
+   * changes before its last part.
+   */
+  default boolean sendShared(
+      DirectBuffer header, int headerOffset, int headerLength, SharedBody body) {
+    return send(header, headerOffset, headerLength, body.buffer(), body.offset(), body.length());
+  }
+
+  /**
    * Reserves queue space so that a message can be encoded in place, starting at index 0 of the
    * result. The space is zeroed. Any other send, claim or flush on this connection before {@link
    * #commit(int)} abandons the claim.
@@ -79,6 +89,11 @@ public interface Connection {
 
   /** Returns the number of bytes that the socket has not accepted yet. */
   int getQueuedBytes();
+
+  /** Returns the heap memory of the queues in both directions, used or not. */
+  default long getQueueCapacity() {
+    return getQueuedBytes();
+  }
 
   /** Sets the send queue limit; the default is {@link #DEFAULT_MAX_QUEUED_BYTES}. */
   void setMaxQueuedBytes(int maxQueuedBytes);

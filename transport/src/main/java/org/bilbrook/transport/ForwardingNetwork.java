@@ -34,6 +34,11 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public void limitPooledBytes(long maxBytes) {
+    network.limitPooledBytes(maxBytes);
+  }
+
+  @Override
   public void limitPollDuration(long maxDurationNs) {
     network.limitPollDuration(maxDurationNs);
   }

@@ -24,6 +24,8 @@ abstract class FramedConnection implements Connection {
   /** Framed messages that the subclass has not taken yet. */
   final ByteQueue outbound;
 
+  private final SendQueue sendQueue;
+
   /** An incomplete frame, or the frames that were read before reading was disabled. */
   private final ByteQueue inbound;
 
@@ -44,7 +46,8 @@ abstract class FramedConnection implements Connection {
 
   FramedConnection(ConnectionScheduler scheduler, InetSocketAddress remoteAddress) {
     this.scheduler = scheduler;
-    this.outbound = new ByteQueue(scheduler.getQueuePool());
+    this.sendQueue = new SendQueue(scheduler.getQueuePool());
+    this.outbound = sendQueue.head;
     this.inbound = new ByteQueue(scheduler.getQueuePool());
     this.remoteAddress = remoteAddress;
   }
@@ -74,10 +77,25 @@ abstract class FramedConnection implements Connection {
     if (!reserveFrame(headerLength + bodyLength)) {
       return false;
     }
-    int index = outbound.getTail() + FRAME_HEADER_LENGTH;
-    outbound.getBuffer().putBytes(index, header, headerOffset, headerLength);
-    outbound.getBuffer().putBytes(index + headerLength, body, bodyOffset, bodyLength);
+    ByteQueue queue = sendQueue.getLastQueue();
+    int index = queue.getTail() + FRAME_HEADER_LENGTH;
+    queue.getBuffer().putBytes(index, header, headerOffset, headerLength);
+    queue.getBuffer().putBytes(index + headerLength, body, bodyOffset, bodyLength);
     commit(headerLength + bodyLength);
+    return true;
+  }
+
+  @Override
+  public boolean sendShared(
+      DirectBuffer header, int headerOffset, int headerLength, SharedBody body) {
+    if (!canQueueFrame(headerLength + body.length()) || !copySharedBody(Integer.MAX_VALUE)) {
+      return false;
+    }
+    outbound.reserve(FRAME_HEADER_LENGTH + headerLength);
+    outbound.getBuffer().putInt(outbound.getTail(), headerLength + body.length(), LITTLE_ENDIAN);
+    outbound.advanceTail(FRAME_HEADER_LENGTH);
+    outbound.append(header, headerOffset, headerLength);
+    appendSharedBody(body);
     return true;
   }
 
@@ -86,26 +104,31 @@ abstract class FramedConnection implements Connection {
     if (!reserveFrame(maxLength)) {
       return null;
     }
-    claimBuffer.wrap(outbound.getBuffer(), outbound.getTail() + FRAME_HEADER_LENGTH, maxLength);
+    ByteQueue queue = sendQueue.getLastQueue();
+    claimBuffer.wrap(queue.getBuffer(), queue.getTail() + FRAME_HEADER_LENGTH, maxLength);
     // The storage has held other connections' messages, which unwritten padding must not reveal.
     claimBuffer.setMemory(0, maxLength, (byte) 0);
     return claimBuffer;
   }
 
   private boolean reserveFrame(int maxLength) {
+    if (!canQueueFrame(maxLength)) {
+      return false;
+    }
+    sendQueue.getLastQueue().reserve(FRAME_HEADER_LENGTH + maxLength);
+    claimedLength = maxLength;
+    return true;
+  }
+
+  private boolean canQueueFrame(int maxLength) {
     claimedLength = -1;
     if (maxLength < 0) {
       throw new IllegalArgumentException("message length " + maxLength + " is negative");
     }
     int queuedBytes = getQueuedBytes();
-    if (isClosed()
-        || (queuedBytes > 0
-            && (long) queuedBytes + FRAME_HEADER_LENGTH + maxLength > maxQueuedBytes)) {
-      return false;
-    }
-    outbound.reserve(FRAME_HEADER_LENGTH + maxLength);
-    claimedLength = maxLength;
-    return true;
+    return !isClosed()
+        && (queuedBytes == 0
+            || (long) queuedBytes + FRAME_HEADER_LENGTH + maxLength <= maxQueuedBytes);
   }
 
   @Override
@@ -118,8 +141,9 @@ abstract class FramedConnection implements Connection {
           "commit of " + length + " bytes, but the claimed length is " + claimedLength);
     }
     claimedLength = -1;
-    outbound.getBuffer().putInt(outbound.getTail(), length, LITTLE_ENDIAN);
-    outbound.advanceTail(FRAME_HEADER_LENGTH + length);
+    ByteQueue queue = sendQueue.getLastQueue();
+    queue.getBuffer().putInt(queue.getTail(), length, LITTLE_ENDIAN);
+    queue.advanceTail(FRAME_HEADER_LENGTH + length);
     scheduleFlush();
   }
 
@@ -129,12 +153,18 @@ abstract class FramedConnection implements Connection {
     claimBuffer.wrap(0, 0);
     if (state == State.CONNECTED || state == State.DRAINING) {
       writeOutbound();
+      writeSharedBody();
     }
   }
 
   @Override
   public int getQueuedBytes() {
-    return outbound.getSize();
+    return sendQueue.getSize();
+  }
+
+  @Override
+  public long getQueueCapacity() {
+    return sendQueue.getCapacity() + inbound.getBuffer().capacity();
   }
 
   @Override
@@ -193,7 +223,7 @@ abstract class FramedConnection implements Connection {
       closeReason = reason;
     }
     state = State.CLOSED;
-    outbound.abandon();
+    sendQueue.abandon();
     closeStream();
     scheduler.scheduleEvents(this);
   }
@@ -202,12 +232,32 @@ abstract class FramedConnection implements Connection {
   public final void closeAfterFlush(String reason) {
     if (state == State.CONNECTING) {
       close(reason);
-    } else if (state == State.CONNECTED) {
+    } else if (state == State.CONNECTED && copySharedBody(Integer.MAX_VALUE)) {
       closeReason = reason;
       state = State.DRAINING;
       onReadStateChanged();
       scheduleFlush();
     }
+  }
+
+  /** Queues the rest of the frame that ends {@link #outbound}. */
+  final void appendSharedBody(SharedBody body) {
+    sendQueue.appendBody(body);
+    scheduleFlush();
+  }
+
+  /** Writes parts of the shared body for as long as the stream takes all of {@link #outbound}. */
+  final void writeSharedBody() {
+    while (sendQueue.hasBody() && outbound.isEmpty() && copySharedBody(SharedBody.PART_LENGTH)) {
+      writeOutbound();
+    }
+  }
+
+  private boolean copySharedBody(int maxLength) {
+    if (!sendQueue.copyBody(maxLength)) {
+      close("the peer has not read a message before its memory was reused");
+    }
+    return !isClosed();
   }
 
   final boolean hasUndeliveredBytes() {

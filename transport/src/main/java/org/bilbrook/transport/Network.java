@@ -36,6 +36,9 @@ public interface Network extends AutoCloseable {
    */
   default void limitPollDuration(long maxDurationNs) {}
 
+  /** Limits the heap memory that this network keeps for reuse by its connections' queues. */
+  default void limitPooledBytes(long maxBytes) {}
+
   /** Returns whether the last poll left input unread because of {@link #limitPollDuration}. */
   default boolean hasDeferredInput() {
     return false;

@@ -155,6 +155,7 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
       if ((readyOperations & SelectionKey.OP_WRITE) != 0 && key.isValid()) {
         writer.resumeWrites();
         writeQueues();
+        writeSharedBody();
         updateInterest();
       }
     } catch (IOException e) {
@@ -190,9 +191,31 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
       DirectBuffer body,
       int bodyOffset,
       int bodyLength) {
-    return (canWriteThrough(bodyLength) && headerLength < MIN_WRITE_THROUGH_LENGTH)
-        ? writeThrough(header, headerOffset, headerLength, body, bodyOffset, bodyLength)
-        : super.send(header, headerOffset, headerLength, body, bodyOffset, bodyLength);
+    if (!canWriteThrough(headerLength, bodyLength)) {
+      return super.send(header, headerOffset, headerLength, body, bodyOffset, bodyLength);
+    }
+    int writtenLength =
+        writeThrough(header, headerOffset, headerLength, body, bodyOffset, bodyLength);
+    if (!isClosed() && writtenLength < bodyLength) {
+      outbound.append(body, bodyOffset + writtenLength, bodyLength - writtenLength);
+      scheduleFlush();
+    }
+    return !isClosed();
+  }
+
+  @Override
+  public boolean sendShared(
+      DirectBuffer header, int headerOffset, int headerLength, SharedBody body) {
+    if (!canWriteThrough(headerLength, body.length())) {
+      return super.sendShared(header, headerOffset, headerLength, body);
+    }
+    int writtenLength =
+        writeThrough(
+            header, headerOffset, headerLength, body.buffer(), body.offset(), body.length());
+    if (!isClosed() && writtenLength < body.length()) {
+      appendSharedBody(body.skipBytes(writtenLength));
+    }
+    return !isClosed();
   }
 
   @Override
@@ -212,7 +235,12 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
 
   @Override
   public int getQueuedBytes() {
-    return outbound.getSize() + writer.getUnsentRecordBytes();
+    return super.getQueuedBytes() + writer.getUnsentRecordBytes();
+  }
+
+  @Override
+  public long getQueueCapacity() {
+    return super.getQueueCapacity() + writer.getUnsentRecordCapacity();
   }
 
   @Override
@@ -426,16 +454,17 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
     }
   }
 
-  private boolean canWriteThrough(int length) {
-    return length >= MIN_WRITE_THROUGH_LENGTH
+  private boolean canWriteThrough(int headerLength, int bodyLength) {
+    return bodyLength >= MIN_WRITE_THROUGH_LENGTH
+        && headerLength < MIN_WRITE_THROUGH_LENGTH
         && codec == null
         && isConnected()
         && !writer.isBlocked()
-        && outbound.isEmpty();
+        && getQueuedBytes() == 0;
   }
 
-  /** Writes a large message at once, so that only what the socket rejects enters the queue. */
-  private boolean writeThrough(
+  /** Writes a large message without the queue, and returns how much of the body was written. */
+  private int writeThrough(
       DirectBuffer header,
       int headerOffset,
       int headerLength,
@@ -443,13 +472,10 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
       int bodyOffset,
       int bodyLength) {
     try {
-      if (!writer.writeMessage(header, headerOffset, headerLength, body, bodyOffset, bodyLength)) {
-        scheduleFlush();
-      }
-      return true;
+      return writer.writeMessage(header, headerOffset, headerLength, body, bodyOffset, bodyLength);
     } catch (IOException e) {
       closeOnError(e);
-      return false;
+      return 0;
     }
   }
 

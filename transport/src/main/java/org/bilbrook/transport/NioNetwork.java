@@ -169,6 +169,11 @@ public final class NioNetwork implements Network {
   }
 
   @Override
+  public void limitPooledBytes(long maxBytes) {
+    scheduler.getQueuePool().limitPooledBytes(maxBytes);
+  }
+
+  @Override
   public void limitPollDuration(long maxDurationNs) {
     maxPollDurationNs = maxDurationNs;
   }

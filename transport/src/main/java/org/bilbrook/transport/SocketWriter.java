@@ -51,6 +51,10 @@ final class SocketWriter {
     return unsentRecords.getSize();
   }
 
+  int getUnsentRecordCapacity() {
+    return unsentRecords.getBuffer().capacity();
+  }
+
   /** Queues finished TLS records, which precede the outbound queue. */
   void appendRecords(ByteBuffer records) {
     unsentRecords.append(records);
@@ -82,12 +86,12 @@ final class SocketWriter {
   }
 
   /**
-   * Writes one plaintext message at once, and appends what the socket rejects to the outbound
-   * queue, which must be empty.
+   * Writes one plaintext message at once, and appends what the socket rejects of its header to the
+   * outbound queue, which must be empty.
    *
-   * @return whether the socket accepted the whole body
+   * @return the bytes of the body that the socket accepted; the caller queues the rest
    */
-  boolean writeMessage(
+  int writeMessage(
       DirectBuffer header,
       int headerOffset,
       int headerLength,
@@ -114,11 +118,7 @@ final class SocketWriter {
     if (writtenLength < prefixLength) {
       outbound.append(buffers.socketOutputView, writtenLength, prefixLength - writtenLength);
     }
-    int writtenBodyLength = Math.max(0, writtenLength - prefixLength);
-    if (writtenBodyLength < bodyLength) {
-      outbound.append(body, bodyOffset + writtenBodyLength, bodyLength - writtenBodyLength);
-    }
-    return writtenBodyLength == bodyLength;
+    return Math.max(0, writtenLength - prefixLength);
   }
 
   private void writeQueue(ByteQueue queue) throws IOException {

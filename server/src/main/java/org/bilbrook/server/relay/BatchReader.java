@@ -7,13 +7,14 @@ import org.bilbrook.protocol.ResultList;
 import org.bilbrook.protocol.feed.FeedCodec;
 import org.bilbrook.protocol.sbe.feed.Status;
 import org.bilbrook.server.node.release.FetchResult;
+import org.bilbrook.server.node.release.FetchServer;
 import org.bilbrook.server.node.release.TopicStarts;
 import org.bilbrook.server.node.time.MarketClock;
 import org.jspecify.annotations.Nullable;
 
 /** Finds released batches for one participant: in the spool, or else through the fetch thread. */
 final class BatchReader {
-  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** After failures for this long, the participant is sent to another relay. */
   private static final long UNAVAILABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -21,7 +22,15 @@ final class BatchReader {
   /** Longer than a deposed leader, whose release position is stale, goes on sending heartbeats. */
   private static final long END_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
+  /** The heap memory of a full reply with old history, unless its last batch is long. */
+  private static final long REPLY_BYTES =
+      FetchServer.MAX_REPLY_LENGTH
+          + FetchServer.MAX_REPLY_LENGTH
+              / FetchServer.MIN_CHARGED_LENGTH
+              * SpoolEntry.OVERHEAD_BYTES;
+
   private final Spool spool;
+  private final ParticipantMemory memory;
   private final BatchFetcher fetcher;
   private final MarketClock clock;
   private final long logonTimeNs;
@@ -32,23 +41,25 @@ final class BatchReader {
   private @Nullable TopicStarts topicStarts;
   private boolean includesEvents;
   private boolean hasEarlierRecord;
+  private long historyBytes;
   private long awaitedBatchNumber = -1;
   private long historyEndBatchNumber = -1;
   private long waitStartNs;
   private long retryTimeNs;
 
   /** {@code logonTimeNs} is monotonic, since the relay may have no market time yet. */
-  BatchReader(Spool spool, BatchFetcher fetcher, MarketClock clock, long logonTimeNs) {
+  BatchReader(WorkerContext context, Spool spool, long logonTimeNs) {
     this.spool = spool;
-    this.fetcher = fetcher;
-    this.clock = clock;
+    fetcher = context.fetcher;
+    memory = context.memory;
+    clock = context.node.marketClock();
     this.logonTimeNs = logonTimeNs;
   }
 
   /** Returns the released batch, or null while it is being fetched or after a failure. */
   @Nullable SpoolEntry readBatch(long batchNumber, long nowNs) {
     while (!history.isEmpty() && history.getFirst().batchNumber() != batchNumber) {
-      history.removeFirst();
+      historyBytes -= history.removeFirst().getHeapBytes();
     }
     SpoolEntry entry = history.isEmpty() ? spool.getCompleteEntry(batchNumber) : history.getFirst();
     if (entry == null && spool.isMissing(batchNumber)) {
@@ -101,16 +112,25 @@ final class BatchReader {
     return clock.isSynchronized() && marketTimeNs >= clock.toMarketTimeNs(logonTimeNs);
   }
 
-  /** Returns the heap memory of the fetched batches that have not been read. */
+  /** Returns the heap memory of the history that is requested, or fetched and not read. */
   long getHistoryBytes() {
-    ArrayDeque<SpoolEntry> entries =
-        fetch != null && fetch.result != null ? fetch.entries : history;
-    return entries.isEmpty()
-        ? 0
-        : entries.stream().mapToLong(entry -> entry.requireCiphertext().totalLength()).sum();
+    return fetch != null && fetch.isHistory()
+        ? Math.max(REPLY_BYTES, fetch.result == null ? 0 : sumHeapBytes(fetch.entries))
+        : historyBytes;
   }
 
-  void cancelFetch() {
+  void close() {
+    cancelFetch();
+    history.clear();
+    historyBytes = 0;
+    memory.cancelRequest(this);
+  }
+
+  private static long sumHeapBytes(ArrayDeque<SpoolEntry> entries) {
+    return entries.stream().mapToLong(SpoolEntry::getHeapBytes).sum();
+  }
+
+  private void cancelFetch() {
     if (fetch != null) {
       fetch.isCancelled = true;
       fetch = null;
@@ -128,7 +148,12 @@ final class BatchReader {
     Fetch current = fetch;
     if (current == null) {
       if (nowNs - retryTimeNs >= 0) {
-        fetch = new Fetch(spool, batchNumber, sequence);
+        var request = new Fetch(spool, batchNumber, sequence);
+        if (request.isHistory() && !memory.tryReserveBytes(this, REPLY_BYTES, nowNs)) {
+          waitStartNs = nowNs;
+          return 0;
+        }
+        fetch = request;
         fetch.topics = sequence == FeedCodec.LATEST_SNAPSHOTS ? topics : ResultList.NO_RECORDS;
         fetch.includesEvents = includesEvents;
         fetch.isSequential = batchNumber == historyEndBatchNumber;
@@ -142,7 +167,10 @@ final class BatchReader {
     }
     fetch = null;
     if (result.status() == Status.OK) {
+      long replyBytes = sumHeapBytes(current.entries);
       history = current.entries;
+      historyBytes = replyBytes;
+      memory.reserveBytes(Math.max(0, replyBytes - REPLY_BYTES));
       historyEndBatchNumber = history.isEmpty() ? -1 : result.nextBatchNumber();
       topicStarts = current.topicStarts;
       hasEarlierRecord = result.firstSequence() != 0;

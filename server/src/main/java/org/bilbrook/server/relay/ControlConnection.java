@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * An authenticated connection of a participant, which carries one session at a time. Without one it
  * is a standby, and costs only its {@code ServerStatus} messages.
  */
-final class ControlConnection implements ConnectionHandler {
+final class ControlConnection implements ConnectionHandler, ParticipantMemory.Holder {
   static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
@@ -57,6 +57,7 @@ final class ControlConnection implements ConnectionHandler {
   private final ControlConnections owner;
   private String endpoints;
   private boolean isPreferred;
+  private long partialMessageCapacity;
   private long nextReturnRequestTimeNs;
   private int unansweredStatusCount;
   private long ratePeriodStartNs;
@@ -147,6 +148,7 @@ final class ControlConnection implements ConnectionHandler {
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     limitMessageRate(1 + length / BYTES_PER_COUNTED_MESSAGE, receiveTimeNs);
     unansweredStatusCount = 0;
+    partialMessageCapacity = 0;
     FeedCodec codec = context.codec;
     try {
       int templateId = codec.readHeader(buffer, offset, length);
@@ -164,6 +166,36 @@ final class ControlConnection implements ConnectionHandler {
     } catch (FormatException e) {
       reject(Status.MALFORMED, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** The queue has just grown by one read, which the reservation covers after the fact. */
+  @Override
+  public void onPartialMessage(Connection source, int receivedLength, long receiveTimeNs) {
+    long capacity = connection.getQueueCapacity();
+    context.memory.reserveBytes(Math.max(0, capacity - partialMessageCapacity));
+    partialMessageCapacity = capacity;
+  }
+
+  @Override
+  public long getHeldBytes() {
+    if (connection.isClosed()) {
+      return 0;
+    }
+    return connection.getQueueCapacity() + (session == null ? 0 : session.getHeldBytes());
+  }
+
+  @Override
+  public boolean isStalled() {
+    return partialMessageCapacity > 0 || (session != null && !session.writer.isWritable());
+  }
+
+  @Override
+  public void close(String reason) {
+    if (session != null) {
+      session.writer.close(reason);
+      session.stream.close();
+    }
+    connection.close(reason);
   }
 
   @Override

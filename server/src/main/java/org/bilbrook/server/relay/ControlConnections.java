@@ -80,6 +80,7 @@ final class ControlConnections {
     control.isRecorder = options.recorder();
     connection.setHandler(control);
     connections.add(control);
+    context.memory.addHolder(control);
     long standbyCount =
         connections.stream()
             .filter(
@@ -133,6 +134,7 @@ final class ControlConnections {
 
   void removeConnection(ControlConnection control, String reason) {
     connections.remove(control);
+    context.memory.removeHolder(control);
     checkpoints.removeRequest(control);
     if (control.session != null) {
       context.lostParticipantCount.incrementAndGet();

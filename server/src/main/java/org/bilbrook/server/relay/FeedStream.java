@@ -68,7 +68,7 @@ final class FeedStream {
     this.path = path;
     this.firmId = firmId;
     logonTimeNs = context.node.getMonotonicTimeNs();
-    reader = new BatchReader(spool, context.fetcher, context.node.marketClock(), logonTimeNs);
+    reader = new BatchReader(context, spool, logonTimeNs);
     replayLimit = context.getReplayLimit(firmId);
   }
 
@@ -215,7 +215,7 @@ final class FeedStream {
 
   void close() {
     state = State.IDLE;
-    reader.cancelFetch();
+    reader.close();
   }
 
   /** The window must be long against the differences between the workers' wake-up times. */

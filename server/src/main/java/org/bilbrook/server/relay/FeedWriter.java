@@ -21,12 +21,15 @@ import org.bilbrook.server.node.release.ReleaseSettings;
 import org.bilbrook.server.node.release.TicketAcceptor;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.SharedBody;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a relay's messages to one participant, marks them late, and selects their connection. */
 final class FeedWriter {
   /** No further ciphertext is queued while this much waits for the socket. */
   private static final int MAX_QUEUED_BYTES = 64 << 10;
+
+  private static final int MIN_QUEUE_CAPACITY = 512;
 
   /** A batch that is sent this long after its release time counts as replayed, and not as live. */
   static final long MAX_LIVE_LAG_NS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -93,6 +96,7 @@ final class FeedWriter {
 
   /** Limits the session to the encoded {@code topics} and to its private results. */
   void selectTopics(DirectBuffer topics) {
+    context.memory.reserveBytes((long) SessionView.BYTES_PER_TOPIC_BYTE * topics.capacity());
     view.selectTopics(topics);
     isResultsOnly = true;
   }
@@ -180,8 +184,10 @@ final class FeedWriter {
     }
     view.appendResults(message);
     boolean isBehindData = sentBytes - sent.endPosition() > FeedCodec.MAX_LENGTH_BEFORE_KEY;
-    if (!isBehindData || !control.send(message.buffer(), 0, message.limit())) {
-      writeSealed(data, message);
+    if (!isBehindData
+        || !reserveQueue(control, message.limit())
+        || !control.send(message.buffer(), 0, message.limit())) {
+      writeSealed(message);
     }
     hasSentKey = true;
     return true;
@@ -199,8 +205,8 @@ final class FeedWriter {
           .replayed(!isCaughtUp);
       message.nextBatchNumber(nextBatchNumber);
       encodeRelayTime(message.relayTime(), context.node.marketClock().getTimeNs());
-      writeSealed(data, message);
-      data.flush();
+      writeSealed(message);
+      flush();
     }
     hasSentKey = false;
   }
@@ -233,8 +239,8 @@ final class FeedWriter {
     return data != null && !control.isClosed() && data.getQueuedBytes() < MAX_QUEUED_BYTES;
   }
 
-  int getQueuedBytes() {
-    return control.getQueuedBytes() + (data == null ? 0 : data.getQueuedBytes());
+  long getDataQueueCapacity() {
+    return data == null ? 0 : data.getQueueCapacity();
   }
 
   boolean isResultsOnly() {
@@ -279,16 +285,8 @@ final class FeedWriter {
     if (data == null || !isWritable()) {
       return null;
     }
-    CiphertextEncoder header =
-        context.codec.startMessage(context.ciphertextEncoder).batchNumber(batchNumber);
     int length = ciphertext.getLength(isResultsOnly);
-    if (!data.send(
-        header.buffer(),
-        0,
-        header.limit(),
-        ciphertext.buffer(),
-        ciphertext.getOffset(isResultsOnly),
-        length)) {
+    if (!sendCiphertext(data, batchNumber, ciphertext)) {
       return null;
     }
     sentBytes += length;
@@ -298,6 +296,31 @@ final class FeedWriter {
             ? null
             : context.tagger.computeTag(tagKey, ciphertextIndex, batchNumber, ciphertext);
     return new SentCiphertext(batchNumber, ciphertext, sentBytes, tag);
+  }
+
+  /**
+   * Copies what the socket rejects if the worker has the memory to do so for every session.
+   * Otherwise the connection reads it from the spool, and closes if the batch is evicted first.
+   */
+  private boolean sendCiphertext(Connection connection, long batchNumber, Ciphertext ciphertext) {
+    CiphertextEncoder header =
+        context.codec.startMessage(context.ciphertextEncoder).batchNumber(batchNumber);
+    int offset = ciphertext.getOffset(isResultsOnly);
+    int length = ciphertext.getLength(isResultsOnly);
+    Spool spool = context.state.spool;
+    if (length <= SharedBody.PART_LENGTH
+        || context.memory.canCopyForAll(2L * length)
+        || spool == null
+        || !spool.isStored(batchNumber, ciphertext)) {
+      return reserveQueue(connection, length)
+          && connection.send(
+              header.buffer(), 0, header.limit(), ciphertext.buffer(), offset, length);
+    }
+    var body =
+        new SharedBody(
+            ciphertext.buffer(), offset, length, () -> spool.isStored(batchNumber, ciphertext));
+    return reserveQueue(connection, SharedBody.PART_LENGTH)
+        && connection.sendShared(header.buffer(), 0, header.limit(), body);
   }
 
   private KeyEncoder encodeKey(TreeKeyDecoder key, long marketTimeNs, int compensationNs) {
@@ -354,9 +377,19 @@ final class FeedWriter {
         .probeReceiveTimeNs(probeReceiveTimeNs);
   }
 
-  private void writeSealed(Connection connection, MessageEncoderFlyweight message) {
+  /** Reserves the most that a queue can grow by a message, and returns whether it is still open. */
+  private boolean reserveQueue(Connection connection, int length) {
+    long copiedBytes = Math.min(connection.getQueuedBytes(), connection.getQueueCapacity());
+    context.memory.reserveBytes(MIN_QUEUE_CAPACITY + 3 * copiedBytes + 2L * length);
+    return !connection.isClosed();
+  }
+
+  private void writeSealed(MessageEncoderFlyweight message) {
+    Connection connection = data;
     DirectBuffer sealed = context.seal.sealMessage(secret, message.buffer(), message.limit());
-    connection.send(sealed, 0, sealed.capacity());
+    if (connection != null && reserveQueue(connection, sealed.capacity())) {
+      connection.send(sealed, 0, sealed.capacity());
+    }
   }
 
   /** Returns null unless {@code ciphertext} was sent ahead. */

@@ -59,6 +59,11 @@ final class ParticipantSession {
     return firm;
   }
 
+  /** Returns the heap memory that it occupies beside its control connection. */
+  long getHeldBytes() {
+    return writer.getDataQueueCapacity() + stream.getHistoryBytes() + view.getTopicBytes();
+  }
+
   void setFirm(Firm current) {
     firm = current;
     view.setFirm(current);

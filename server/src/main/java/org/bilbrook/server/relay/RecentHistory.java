@@ -14,9 +14,6 @@ final class RecentHistory {
   /** Bounds the duration of a search. */
   private static final int MAX_REPLY_COUNT = 64;
 
-  /** The heap memory of an entry beside its ciphertext. */
-  private static final int ENTRY_OVERHEAD_LENGTH = 512;
-
   private record Reply(long epoch, List<SpoolEntry> entries, long length) {}
 
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
@@ -27,10 +24,7 @@ final class RecentHistory {
     if (entries.isEmpty()) {
       return;
     }
-    long length =
-        entries.stream()
-            .mapToLong(entry -> entry.requireCiphertext().totalLength() + ENTRY_OVERHEAD_LENGTH)
-            .sum();
+    long length = entries.stream().mapToLong(SpoolEntry::getHeapBytes).sum();
     replies.addFirst(new Reply(spool.getEpoch(), List.copyOf(entries), length));
     totalLength += length;
     while (totalLength > MAX_TOTAL_LENGTH || replies.size() > MAX_REPLY_COUNT) {

@@ -22,9 +22,6 @@ public final class RelayWorker implements ScheduledAgent {
   /** Every session's timers run within this many timer intervals. */
   private static final int TIMER_SLICE_COUNT = 25;
 
-  /** Heap memory that all participants of a relay may hold in send queues and fetched history. */
-  private static final long MAX_RELAY_QUEUED_BYTES = 256 << 20;
-
   private static final long MAX_IDLE_TIMEOUT_NS = EventLoop.getMaxIdleTimeoutNs();
 
   private final TreeNode node;
@@ -146,7 +143,6 @@ public final class RelayWorker implements ScheduledAgent {
       appliedRegistry = currentRegistry;
       connections.revalidateFirms(currentRegistry);
     }
-    limitQueuedBytes();
     connections.logLosses(nowNs);
     if (releaser != null) {
 
@@ -162,25 +158,6 @@ public final class RelayWorker implements ScheduledAgent {
               releaser.takeLagNs(),
               measureTiming());
     }
-  }
-
-  /** While the total is above its limit, closes the sessions that hold more than an equal share. */
-  private void limitQueuedBytes() {
-    long maxBytes = MAX_RELAY_QUEUED_BYTES / node.config().threadCount();
-    long totalBytes = sessions.stream().mapToLong(RelayWorker::getHeldBytes).sum();
-    for (int index = sessions.size() - 1; index >= 0 && totalBytes > maxBytes; index--) {
-      ParticipantSession session = sessions.get(index);
-      long heldBytes = getHeldBytes(session);
-      if (heldBytes > maxBytes / sessions.size()) {
-        totalBytes -= heldBytes;
-        session.writer.close(
-            "the participants of this worker hold more than " + maxBytes + " bytes");
-      }
-    }
-  }
-
-  private static long getHeldBytes(ParticipantSession session) {
-    return session.writer.getQueuedBytes() + session.stream.getHistoryBytes();
   }
 
   /** Participants that are behind count too, or shorter batches would keep them from returning. */

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * or has published, and those of its topics. See journal/private-results.md.
  */
 final class SessionView {
+  /** The most of {@link #getTopicBytes} for each encoded byte of a long list. */
+  static final int BYTES_PER_TOPIC_BYTE = 5;
+
   private final ResultCache cache;
   private final Spool spool;
   private final DirectBuffer firmName;
@@ -64,6 +67,12 @@ final class SessionView {
 
   boolean isFiltered() {
     return topicHashes != null;
+  }
+
+  /** Returns the heap memory of the topics and their hashes. */
+  long getTopicBytes() {
+    return topics.capacity()
+        + (topicHashes == null ? 0L : (long) Long.BYTES * topicHashes.capacity());
   }
 
   DirectBuffer getTopics() {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param key wraps a buffer of its own, and is never wrapped again
  */
 record SpoolEntry(long batchNumber, @Nullable TreeKeyDecoder key, @Nullable Ciphertext ciphertext) {
+  /** The heap memory of an entry beside its ciphertext. */
+  static final int OVERHEAD_BYTES = 512;
+
   /**
    * Points {@code decoder} at the last message of {@code codec}, whose last field may be absent.
    */
@@ -25,6 +28,11 @@ record SpoolEntry(long batchNumber, @Nullable TreeKeyDecoder key, @Nullable Ciph
     buffer.putBytes(
         0, key.buffer(), key.offset(), Math.min(key.limit() - key.offset(), buffer.capacity()));
     return new TreeKeyDecoder().wrap(buffer, 0, buffer.capacity(), TreeKeyDecoder.SCHEMA_VERSION);
+  }
+
+  /** Returns the heap memory of an entry of old history, which has its own ciphertext. */
+  long getHeapBytes() {
+    return requireCiphertext().totalLength() + OVERHEAD_BYTES;
   }
 
   boolean isComplete() {

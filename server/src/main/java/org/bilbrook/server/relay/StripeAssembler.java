@@ -31,6 +31,9 @@ final class StripeAssembler {
   private static final int MAX_PENDING_COUNT = 4096;
   private static final int MAX_SPARE_COUNT = 32;
 
+  /** The part of {@link #MAX_PENDING_BYTES} that spare assemblies may occupy. */
+  private static final long MAX_SPARE_BYTES = 16 << 20;
+
   private static final class Assembly {
     final ExpandableArrayBuffer stripes = new ExpandableArrayBuffer();
     final UnsafeBuffer headerBuffer = new UnsafeBuffer(new byte[StripeDecoder.BLOCK_LENGTH]);
@@ -52,6 +55,7 @@ final class StripeAssembler {
   private final TreeMap<Long, Assembly> assembliesById = new TreeMap<>(StripeAssembler::compareIds);
   private final ArrayDeque<Assembly> spares = new ArrayDeque<>();
   private long pendingBytes;
+  private long spareBytes;
   private long lastCompletedId;
   private long completionTimeNs;
   private int sufficientCount;
@@ -110,13 +114,15 @@ final class StripeAssembler {
         completeAssembly(first);
         completionTimeNs = nowNs;
       } else if ((sufficientCount == 0 || isWithinGapTimeout(nowNs))
-          && pendingBytes <= MAX_PENDING_BYTES
+          && pendingBytes + spareBytes <= MAX_PENDING_BYTES
           && assembliesById.size() <= MAX_PENDING_COUNT) {
         return;
       }
       assembliesById.pollFirstEntry();
       pendingBytes -= first.stripes.capacity();
-      if (spares.size() < MAX_SPARE_COUNT) {
+      if (spares.size() < MAX_SPARE_COUNT
+          && spareBytes + first.stripes.capacity() <= MAX_SPARE_BYTES) {
+        spareBytes += first.stripes.capacity();
         spares.addLast(first);
       }
     }
@@ -172,6 +178,7 @@ final class StripeAssembler {
   }
 
   private Assembly startAssembly(int totalLength) {
+    spareBytes -= spares.isEmpty() ? 0 : spares.getLast().stripes.capacity();
     Assembly assembly = spares.isEmpty() ? new Assembly() : spares.removeLast();
     assembly.totalLength = totalLength;
     assembly.stripeMask = 0;

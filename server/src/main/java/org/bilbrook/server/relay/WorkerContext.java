@@ -27,6 +27,7 @@ final class WorkerContext {
   final BatchFetcher fetcher;
   final CiphertextTagger tagger;
   final ResultCache results;
+  final ParticipantMemory memory;
   final DeliveryRecorder recorder = new DeliveryRecorder();
   final FeedCodec codec = new FeedCodec();
   final KeyEncoder keyEncoder = new KeyEncoder();
@@ -54,6 +55,7 @@ final class WorkerContext {
     this.state = state;
     this.fetcher = fetcher;
     tagger = new CiphertextTagger(state);
+    memory = new ParticipantMemory(node);
     results = new ResultCache(node.random());
   }
 

@@ -148,6 +148,13 @@ final class ImpairedConnection implements Connection, DatagramSender {
   }
 
   @Override
+  public long getQueueCapacity() {
+    Connection realConnection = outbound.getRealConnection();
+    return Math.max(
+        getQueuedBytes(), realConnection == null ? 0 : realConnection.getQueueCapacity());
+  }
+
+  @Override
   public void setMaxQueuedBytes(int maxQueuedBytes) {
     outbound.setMaxQueuedBytes(maxQueuedBytes);
   }

@@ -120,6 +120,11 @@ public class ImpairedNetwork implements Network {
   }
 
   @Override
+  public final void limitPooledBytes(long maxBytes) {
+    realNetwork.limitPooledBytes(maxBytes);
+  }
+
+  @Override
   public final void limitPollDuration(long maxDurationNs) {
     realNetwork.limitPollDuration(maxDurationNs);
   }

@@ -80,7 +80,8 @@ public final class FetchServer implements Agent {
     int runTurn();
   }
 
-  private static final int MAX_REPLY_LENGTH = 2 << 20;
+  /** A reply ends with the batch that reaches this length. */
+  public static final int MAX_REPLY_LENGTH = 2 << 20;
 
   /** The send queue length at which a request yields to the others. */
   private static final int MAX_QUEUED_BYTES = 256 << 10;
