@@ -76,7 +76,21 @@ interval, so slots seem to wait for the watermarks of gateways on demand.
 
 **Wrong guess.** After any duty cycle of 2 ms, a worker judges no gateway late for 10 ms, so that lost datagrams can be repaired. Commit 9ca0e0ba skips that if no gateway
 uses datagrams. Its test failed before it, but the real window did not change. It was reverted with 618d2605, which stops one stall from merging all standby heartbeats into a
-lasting burst, and was not timed at the peak rate. Not examined: the grace after two late firms, and the extra slack of a catch-up.
+lasting burst, and was not timed at the peak rate.
+
+**The cause.** Counters in the worker showed that the grace and the catch-up held slots for under 2% of the time. For 50 to 80% of it, slots were held by that wait for datagrams, 50 to 75 times a second. A pass over the sockets took 1.6 ms, because
+heartbeats came in bursts. A gateway drew a new phase only when one step doubled its interval, but the controller's steps are small. Standby heartbeats were a second burst.
+
+One build changed its rules every 4 s within a run of 32 s, on 28 CPUs beside other work, and a second run had the client's change. Mean window in ms, for each second; passes over 0.7 ms, a second:
+
+| | Phases as before | A new phase after a quarter's growth |
+|---|---|---|
+| The wait as before | 3.9 to 8.0; 110 to 420 | 5.3 to 9.0; 150 to 380 |
+| **No wait unless a datagram is expected** | 3.9 to 7.6; 190 to 450 | **4.1 to 7.5, median 4.6; 140 to 330** |
+| That, and a heartbeat counts as two frames | 4.2 to 5.5; 90 to 230 | 3.9 to 5.5; 60 to 210 |
+| That, and as four | 4.9 to 5.2; 70 to 110 | 4.2 to 4.8; 35 to 90 |
+
+Both reverted commits are back, with the client's change. Fewer heartbeats were not adopted: overdue heartbeats are what reveals a stall of the gateways, so the shorter window would cost refusals.
 
 ## What stands in the way
 
@@ -87,6 +101,6 @@ lasting burst, and was not timed at the peak rate. Not examined: the grace after
 | The sequencer's thread | `many-gateways.toml` refused 12% in 10 s with a wait of 0.2. All of its slowest batches spent 0.7 s in `read`, while the frame interval rose to 18 ms |
 | One disk for three replicas | A commit takes 1.2 / 2.9 ms. Three writers of 156 KiB every 0.5 ms [took 1.9 / 5.1 ms](segment-writes.md#the-commits-tail-at-the-peak-rate), and of 52 KiB at best 0.5 / 1.1. `FALLOC_FL_WRITE_ZEROES` would remove the zero-filling's traffic, but this disk returns `EOPNOTSUPP` |
 | The commit notice | The leader applies an entry before it tells the release thread: 36 ns an order in that profile, or 0.15 ms a batch, plus any merge in progress. An earlier notice was not built, because the index of topics would then lag the release position |
-| The quiet market's window | 8 to 9 ms, with no known cause |
+| The quiet market's window | Heartbeats fill a worker to 80%, so its passes over the sockets add 1 to 2 ms to the allowance of 2.7 ms |
 
 `compare` gave a `p99_ratio` of 1.06, but the peer's p99 of 10 to 12 ms was twice [its best](peer.md#the-peer-fell-a-second-behind). We did not find out why. The search for the highest rate was not run.

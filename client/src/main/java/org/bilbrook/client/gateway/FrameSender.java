@@ -61,6 +61,9 @@ final class FrameSender {
   private boolean isAligned;
   private boolean isFollowUpDue;
 
+  /** The shortest interval since the phase was set. A longer one does not spread the phases. */
+  private long phaseRangeNs = Long.MAX_VALUE;
+
   /** False while unsent orders may be older than the previous frame. */
   private boolean isCaughtUp;
 
@@ -119,7 +122,8 @@ final class FrameSender {
 
   /** Applies the parameters that the ingress announces. */
   void setIntervals(long newIntervalNs, long newLingerNs, long nowNs) {
-    isPhaseStale |= intervalNs > 0 && newIntervalNs > 2 * intervalNs;
+    phaseRangeNs = Math.min(phaseRangeNs, newIntervalNs);
+    isPhaseStale |= newIntervalNs > phaseRangeNs + phaseRangeNs / 4;
     intervalNs = newIntervalNs;
     lingerNs = newLingerNs;
     if (periodicDueNs - nowNs > intervalNs + intervalNs / 4) {
@@ -142,6 +146,7 @@ final class FrameSender {
       periodicDueNs = alignedNs;
       limitDueTime(alignedNs);
       isPhaseStale = false;
+      phaseRangeNs = intervalNs;
     }
     isAligned = phaseNs != NO_PHASE;
   }
@@ -294,8 +299,9 @@ final class FrameSender {
     lastSendTimeNs = nowNs;
     boolean wasPeriodic = nowNs - periodicDueNs >= 0;
     if (isPhaseStale) {
-      // Phases from a much shorter interval would put all gateways' frames into one burst.
+      // Phases from a shorter interval would put all gateways' frames into one burst.
       periodicDueNs = nowNs + random.nextLong(intervalNs);
+      phaseRangeNs = intervalNs;
       isPhaseStale = false;
     } else if (!wasPeriodic && !isPeriodicOnly() && !isAligned) {
       // A frame that orders caused also serves as the periodic one.

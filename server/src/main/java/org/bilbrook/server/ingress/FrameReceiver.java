@@ -135,6 +135,18 @@ final class FrameReceiver implements DatagramHandler {
     drainTimeNs = timeNs;
   }
 
+  /** Returns whether any gateway may send its frames as datagrams. */
+  boolean isAnyDatagramExpected() {
+    List<GatewaySession> openSessions = sessions.getSessions();
+    for (int index = 0; index < openSessions.size(); index++) {
+      SessionDatagrams datagrams = openSessions.get(index).datagrams;
+      if (datagrams != null && datagrams.isExpected) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Asks for the stream where a datagram is overdue, before the wait for its gateway ends. */
   void repairOverdueFrames() {
     List<GatewaySession> openSessions = sessions.getSessions();

@@ -192,7 +192,9 @@ public final class IngressWorker implements Agent {
       passStartNs = nowNs;
     }
     controller.recordCycleEnd(nowNs);
-    if (nowNs - drainTimeNs > MIN_LOSSY_STALL_NS && nowNs - repairEndNs >= 0) {
+    if (nowNs - drainTimeNs > MIN_LOSSY_STALL_NS
+        && nowNs - repairEndNs >= 0
+        && frames.isAnyDatagramExpected()) {
       stallStartNs = drainTimeNs;
       repairEndNs = nowNs + REPAIR_TIME_NS;
     }

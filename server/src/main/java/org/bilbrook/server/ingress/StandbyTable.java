@@ -119,7 +119,9 @@ final class StandbyTable {
     for (int index = 0; index < standbys.size(); index++) {
       Standby standby = standbys.get(index);
       if (nowNs - standby.heartbeatDueNs >= 0) {
-        standby.heartbeatDueNs = nowNs + HEARTBEAT_INTERVAL_NS;
+        // Each keeps its phase, or one stall would merge all later heartbeats into one burst.
+        long phaseNs = (nowNs - standby.heartbeatDueNs) % HEARTBEAT_INTERVAL_NS;
+        standby.heartbeatDueNs = nowNs - phaseNs + HEARTBEAT_INTERVAL_NS;
         replies.sendStandbyAccepted(standby.connection);
       }
     }

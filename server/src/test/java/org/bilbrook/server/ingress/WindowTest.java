@@ -385,6 +385,22 @@ class WindowTest {
   }
 
   @Test
+  void waitsForNoDatagramRepairAfterStallIfEveryGatewayIsIdle() {
+    var loadedFixture =
+        new OrderEntryFixture(1, 1, OrderEntryFixture.createSettings(3100, 1 << 24));
+    loadedFixture.startTrading(60, 0);
+    loadedFixture.runMilliseconds(3000);
+    loadedFixture.workerNetworks[0].setPaused(true);
+    loadedFixture.runMilliseconds(3);
+    loadedFixture.workerNetworks[0].setPaused(false);
+
+    loadedFixture.gateways.getFirst().submitOrder(0);
+    loadedFixture.runMilliseconds(9);
+
+    assertEquals(1, loadedFixture.leader.readFeed().size());
+  }
+
+  @Test
   void refusesClockBeyondWindowWithoutDelayingOthers() {
     fixture.startTrading(3, 2000);
     SimulatedGateway wrong = fixture.gateways.get(0);
