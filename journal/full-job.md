@@ -113,3 +113,10 @@ Steal time rose during the runs, so the screening held only for the first.
 
 **After the bug fixes of 0.5.0, where does the time go at full size, which thread of a slow edge is saturated, and can true time be known to 2 ms?** One machine has neither the tunnels, nor steal time,
 nor congested paths between clocks. One reduced, profiled run on 100 hosts answers it, after ten of them have checked the scripts.
+
+[The third table](time-budget.md#third-table) has the result. The clients' hosts knew true time to 0.7 to 1.3 ms, and the three slowest to 1.7 to 2.6 ms.
+
+## Eighth question
+
+**Do the edges' and the leader's changes hold the rate, if the hosts are ranked under traffic?** Both followers lost a quarter of their CPU time, which a test of the CPU alone had not predicted. One reduced, profiled run on 100 hosts
+shows what is left, while there is time to change it. Three runs of `full-scale.toml` and one of `full-scale-faults.toml` then judge the final build.
