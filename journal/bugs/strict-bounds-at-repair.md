@@ -14,6 +14,6 @@ so the earlier order stays within its own report. A general rule of that kind [l
 
 **Not covered.** An order of an earlier frame whose error was left uncorrected, as on a path longer than the report, still raises the orders after the repair. It has left the ingress before the step is known.
 
-On real processes of an overloaded host, with 50 repairs in 10 s, one run inverted 7 pairs by up to 233 µs, and another none. Those pairs were not traced.
+On real processes of an overloaded host, with 50 repairs in 10 s, one run inverted 7 pairs by up to 233 µs, and three others none. Those pairs were not traced.
 
 **Test.** `ClockStepTest.strictModeKeepsNarrowedReportAfterRepair`, from the client to the feed. It replaces an expected failure that gave the leader the uncorrected stamps directly.
