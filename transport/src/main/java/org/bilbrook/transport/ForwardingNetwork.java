@@ -1,6 +1,7 @@
 package org.bilbrook.transport;
 
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,11 @@ public abstract class ForwardingNetwork implements Network {
   @Override
   public void flush() {
     network.flush();
+  }
+
+  @Override
+  public void enableReadAhead(Executor executor) {
+    network.enableReadAhead(executor);
   }
 
   @Override

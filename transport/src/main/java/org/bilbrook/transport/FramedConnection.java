@@ -61,6 +61,9 @@ abstract class FramedConnection implements Connection {
   /** Called when {@link #isReadingAllowed()} may have changed. */
   abstract void onReadStateChanged();
 
+  /** Passes on what the subclass has already taken from the stream. */
+  void deliverBufferedInput() {}
+
   @Override
   public boolean send(DirectBuffer buffer, int offset, int length) {
     return send(buffer, offset, 0, buffer, offset, length);
@@ -333,6 +336,7 @@ abstract class FramedConnection implements Connection {
 
   final void deliverScheduledEvents() {
     deliverInbound();
+    deliverBufferedInput();
     ConnectionHandler closedHandler = handler;
     if (state == State.CLOSED && closedHandler != null) {
       handler = null;

@@ -1,6 +1,7 @@
 package org.bilbrook.transport;
 
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,13 @@ public interface Network extends AutoCloseable {
   default @Nullable NanoClock getUnslewedClock() {
     return getClock();
   }
+
+  /**
+   * Lets {@code executor} read and decrypt the backlog of the TLS connections opened later. Their
+   * handlers see no difference. It runs at most one task at a time, and none within {@code
+   * execute}.
+   */
+  default void enableReadAhead(Executor executor) {}
 
   /**
    * Asks the kernel to stamp what arrives on the TLS connections and datagram sockets opened later.

@@ -47,6 +47,8 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
   private @Nullable TlsRecordCodec codec;
   private @Nullable DatagramChannel datagramChannel;
   private @Nullable ConnectionTimestamps timestamps;
+  private @Nullable ReadAhead readAhead;
+  private boolean isDeliveryScheduled;
   private boolean isHandshakeStepRunning;
   private boolean isAcknowledgementDelayed;
   private boolean isOutputShutDown;
@@ -292,6 +294,9 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
   @Override
   void closeStream() {
     timestamps = null;
+    if (readAhead != null) {
+      readAhead.stopReading();
+    }
     CloseHelper.quietClose(datagramChannel);
     hasDeadline = false;
     writer.discardUnsentRecords();
@@ -310,6 +315,23 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
     if (isConnected() || isDraining()) {
       updateInterest();
     }
+    if (readAhead != null && isDraining()) {
+      readAhead.stopReading();
+    } else if (readAhead != null && !isReadingAllowed()) {
+      readAhead.startReading();
+    }
+  }
+
+  @Override
+  void deliverBufferedInput() {
+    isDeliveryScheduled = false;
+    if (hasBufferedInput()) {
+      try {
+        readSocket();
+      } catch (IOException e) {
+        closeOnError(e);
+      }
+    }
   }
 
   private void finishConnect() throws IOException {
@@ -327,32 +349,79 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
   private void readSocket() throws IOException {
     deliverInbound();
     for (int i = 0; i < MAX_READS_PER_POLL && key.isValid() && shouldRead(); i++) {
-      ByteBuffer input = buffers.socketInput.clear();
-      int length = timestamps == null ? channel.read(input) : timestamps.readStream();
-      long receiveTimeNs = network.getReceiveClock().recordRead();
-      if (plaintextAcceptor != null && length > 0) {
-        selectProtocol(input.get(0));
-      }
-      if (length < 0) {
-        receiveEndOfStream();
-      } else if (handshake != null) {
-        handshake.input.append(input.flip());
-        startHandshakeStep(handshake);
-        updateInterest();
-      } else if (codec == null) {
-        receive(buffers.socketInputView, 0, length, receiveTimeNs);
-      } else if (!isDraining()) {
-        receiveRecords(codec, input.flip(), receiveTimeNs);
-      }
-      if (isAcknowledgementDelayed && hasUndeliveredBytes() && key.isValid()) {
-        // The rest of the message may be waiting for the acknowledgement, which would take 40 ms.
-        isAcknowledgementDelayed = false;
-        channel.setOption(ExtendedSocketOptions.TCP_QUICKACK, true);
-      }
-      if (length < IoBuffers.CAPACITY) {
-        return;
+      if (!(readAhead == null ? readOnce() == IoBuffers.CAPACITY : readWithReader(readAhead))) {
+        break;
       }
     }
+    scheduleBufferedInput();
+  }
+
+  /** Delivers the next chunk or else reads once, and returns whether more may follow. */
+  private boolean readWithReader(ReadAhead reader) throws IOException {
+    DirectBuffer chunk = reader.peekChunk();
+    int length;
+    if (chunk != null) {
+      length = chunk.capacity();
+      if (!isDraining()) {
+        receive(chunk, 0, length, network.getReceiveClock().recordRead());
+      }
+      reader.removeChunk();
+    } else if (reader.tryLockForRead()) {
+      try {
+        length = readOnce();
+      } finally {
+        reader.unlock();
+      }
+    } else {
+      return false;
+    }
+    if (length >= ReadAhead.MIN_BACKLOG_LENGTH) {
+      reader.startReading();
+    }
+    return reader.hasInput() || length == IoBuffers.CAPACITY;
+  }
+
+  private boolean hasBufferedInput() {
+    return readAhead != null && isConnected() && shouldRead() && readAhead.hasInput();
+  }
+
+  private void scheduleBufferedInput() {
+    if (hasBufferedInput() && !isDeliveryScheduled) {
+      isDeliveryScheduled = true;
+      network.getScheduler().scheduleEvents(this);
+    }
+  }
+
+  private void onReaderUnlocked() {
+    scheduleBufferedInput();
+    scheduleFlush();
+  }
+
+  /** Returns the number of bytes that it read, or -1 at the end of the stream. */
+  private int readOnce() throws IOException {
+    ByteBuffer input = buffers.socketInput.clear();
+    int length = timestamps == null ? channel.read(input) : timestamps.readStream();
+    long receiveTimeNs = network.getReceiveClock().recordRead();
+    if (plaintextAcceptor != null && length > 0) {
+      selectProtocol(input.get(0));
+    }
+    if (length < 0) {
+      receiveEndOfStream();
+    } else if (handshake != null) {
+      handshake.input.append(input.flip());
+      startHandshakeStep(handshake);
+      updateInterest();
+    } else if (codec == null) {
+      receive(buffers.socketInputView, 0, length, receiveTimeNs);
+    } else if (!isDraining()) {
+      receiveRecords(codec, input.flip(), receiveTimeNs);
+    }
+    if (isAcknowledgementDelayed && hasUndeliveredBytes() && key.isValid()) {
+      // The rest of the message may be waiting for the acknowledgement, which would take 40 ms.
+      isAcknowledgementDelayed = false;
+      channel.setOption(ExtendedSocketOptions.TCP_QUICKACK, true);
+    }
+    return length;
   }
 
   private void selectProtocol(byte firstByte) {
@@ -412,8 +481,11 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
       } else if (engine != null) {
         handshake = null;
         hasDeadline = false;
-        var establishedCodec =
-            new TlsRecordCodec(engine, buffers, network.getScheduler().getQueuePool());
+        ReadAhead.Reader reader = network.getReader();
+        // The network's pool belongs to its own thread.
+        ByteQueuePool pool =
+            reader == null ? network.getScheduler().getQueuePool() : new ByteQueuePool();
+        var establishedCodec = new TlsRecordCodec(engine, buffers, pool);
         codec = establishedCodec;
         if (network.getReceiveClock().isTimestamping()) {
           timestamps = ConnectionTimestamps.tryEnable(channel, buffers);
@@ -421,6 +493,10 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
         handshakeDurationNs = network.getClock().nanoTime() - creationTimeNs;
         establishConnection(current.getPeerName(), security.isMutual(), acceptor);
         receiveRecords(establishedCodec, current.input.getContent(), network.getClock().nanoTime());
+        if (reader != null && timestamps == null && isConnected()) {
+          Runnable listener = () -> network.submitToPoll(this::onReaderUnlocked);
+          readAhead = new ReadAhead(reader, channel, establishedCodec, listener);
+        }
       }
       updateInterest();
     } catch (IOException e) {
@@ -429,6 +505,19 @@ final class NioConnection extends FramedConnection implements DatagramSender, Se
   }
 
   private void writeQueues() throws IOException {
+    ReadAhead reader = readAhead;
+    if (reader == null) {
+      writeAllQueues();
+    } else if (reader.tryLockForWrite()) {
+      try {
+        writeAllQueues();
+      } finally {
+        reader.unlock();
+      }
+    }
+  }
+
+  private void writeAllQueues() throws IOException {
     writer.writeUnsentRecords();
     if (handshake != null) {
       return;

@@ -50,6 +50,7 @@ public final class NioNetwork implements Network {
   private final Queue<SelectionKey> deferredKeys = new ArrayDeque<>();
   private final Consumer<SelectionKey> readyKeyCollector = readyKeys::add;
   private DatagramReader.Factory datagramReaderFactory = DatagramReader.PORTABLE;
+  private ReadAhead.@Nullable Reader reader;
   private long maxPollDurationNs = Long.MAX_VALUE;
   private int datagramReadCount;
   private long nextMaintenanceTimeNs;
@@ -179,6 +180,11 @@ public final class NioNetwork implements Network {
   }
 
   @Override
+  public void enableReadAhead(Executor executor) {
+    reader = new ReadAhead.Reader(executor, new IoBuffers(), clock);
+  }
+
+  @Override
   public boolean hasDeferredInput() {
     return !deferredKeys.isEmpty();
   }
@@ -241,6 +247,10 @@ public final class NioNetwork implements Network {
 
   ReceiveClock getReceiveClock() {
     return receiveClock;
+  }
+
+  ReadAhead.@Nullable Reader getReader() {
+    return reader;
   }
 
   IoBuffers getBuffers() {

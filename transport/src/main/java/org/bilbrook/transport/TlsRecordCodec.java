@@ -41,13 +41,19 @@ final class TlsRecordCodec {
 
   /** Consumes {@code ciphertext}, and returns the length of {@link IoBuffers#plaintextInput}. */
   int decryptRecords(ByteBuffer ciphertext) throws SSLException {
-    ByteBuffer source = buffers.ciphertextInput.clear();
+    return decryptRecords(ciphertext, buffers.ciphertextInput, buffers.plaintextInput);
+  }
+
+  /** Decrypts by way of the scratch buffer {@code source}, and returns the plaintext's length. */
+  int decryptRecords(ByteBuffer ciphertext, ByteBuffer source, ByteBuffer plaintext)
+      throws SSLException {
+    source.clear();
     if (!incompleteRecord.isEmpty()) {
       source.put(incompleteRecord.getContent());
       incompleteRecord.clear();
     }
     source.put(ciphertext).flip();
-    ByteBuffer plaintext = buffers.plaintextInput.clear();
+    plaintext.clear();
     lastRecordOffset = 0;
     while (source.hasRemaining() && !isClosedByPeer) {
       lastRecordOffset = plaintext.position();

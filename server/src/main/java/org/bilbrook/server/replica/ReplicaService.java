@@ -4,6 +4,9 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.bilbrook.log.ReplicatedLog;
 import org.bilbrook.log.replica.LogReplica;
 import org.bilbrook.protocol.BatchCipher;
@@ -42,6 +45,7 @@ public final class ReplicaService {
 
   public static ConfigurationStore start(NodeContext context) {
     Network network = context.createNetwork();
+    network.enableReadAhead(startReaderThread(context));
     LogReplica log = LogNodeService.start(context, network::wakeup);
     ExecutorService modelExecutor =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("model").daemon().factory());
@@ -85,6 +89,23 @@ public final class ReplicaService {
         sequencer.getCommitAuditor()::checkPendingCommits);
     registerMonitoring(context, sequencer);
     return sequencer;
+  }
+
+  /** Each connection queues at most one task. */
+  private static Executor startReaderThread(NodeContext context) {
+    var executor =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedTransferQueue<>(),
+            Thread.ofPlatform().name("source-reader").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    // Otherwise the sequencer's thread would create it, and pass on its own CPU.
+    executor.prestartCoreThread();
+    context.closeOnShutdown(executor::shutdown);
+    return executor;
   }
 
   private static void runWarmUps() {

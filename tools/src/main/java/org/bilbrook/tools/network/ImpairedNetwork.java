@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.agrona.concurrent.NanoClock;
 import org.bilbrook.tools.scenario.Scenario.Fault;
 import org.bilbrook.transport.Acceptor;
@@ -152,6 +153,11 @@ public class ImpairedNetwork implements Network {
   @Override
   public final NanoClock getUnslewedClock() {
     return timeline.getRawClock();
+  }
+
+  @Override
+  public final void enableReadAhead(Executor executor) {
+    realNetwork.enableReadAhead(executor);
   }
 
   @Override
