@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -349,6 +350,33 @@ class SequencerTest {
                         .getRecordCount())
             .sum();
     assertEquals(2 * slotCount * 500, proposedCount);
+  }
+
+  @Test
+  void keepsUpWhileEachCommitTakes300Milliseconds() {
+    int commitMs = 300;
+    int ordersPerMs = 200;
+    InMemoryLog log = fixture.log;
+    log.isCommitting = false;
+    var commitTimesMs = new ArrayDeque<Integer>();
+    int durationMs = 4000;
+    for (int timeMs = 0; timeMs < durationMs; timeMs++) {
+      for (ScriptedSource source : List.of(first, second)) {
+        source.addOrders(source == first ? 0 : 1, fixture.getTimeNs(), 1000, ordersPerMs / 2, 8);
+        source.closeThrough(fixture.getTimeNs());
+      }
+      fixture.runMilliseconds(1);
+      while (commitTimesMs.size() < log.uncommitted.size()) {
+        commitTimesMs.add(timeMs + commitMs);
+      }
+      while (!commitTimesMs.isEmpty() && commitTimesMs.element() <= timeMs) {
+        commitTimesMs.remove();
+        log.committed.add(log.uncommitted.removeFirst());
+      }
+    }
+
+    long lagMs = durationMs - fixture.sequencer.getCounters().committedSequence.get() / ordersPerMs;
+    assertTrue(lagMs <= 2 * commitMs, "lagMs is " + lagMs);
   }
 
   @Test
