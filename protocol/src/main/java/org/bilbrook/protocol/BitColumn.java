@@ -72,8 +72,8 @@ final class BitColumn {
       long bits = loadBits(buffer, index * stride, groupBitCount);
       values[index] = minValue + ((int) bits & valueMask);
       values[index + 1] = minValue + ((int) (bits >>> stride) & valueMask);
-      values[index + 2] = minValue + ((int) (bits >>> 2 * stride) & valueMask);
-      values[index + 3] = minValue + ((int) (bits >>> 3 * stride) & valueMask);
+      values[index + 2] = minValue + ((int) (bits >>> (2 * stride)) & valueMask);
+      values[index + 3] = minValue + ((int) (bits >>> (3 * stride)) & valueMask);
     }
     for (; index < count; index++) {
       values[index] = getValue(buffer, index);

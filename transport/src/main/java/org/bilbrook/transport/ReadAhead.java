@@ -89,7 +89,7 @@ final class ReadAhead {
     if (chunk == null) {
       return null;
     }
-    chunkView.wrap(chunk.array(), 0, chunk.position());
+    chunkView.wrap(chunk, 0, chunk.position());
     return chunkView;
   }
 

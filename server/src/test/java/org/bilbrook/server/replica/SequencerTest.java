@@ -376,7 +376,7 @@ class SequencerTest {
     }
 
     long lagMs = durationMs - fixture.sequencer.getCounters().committedSequence.get() / ordersPerMs;
-    assertTrue(lagMs <= 2 * commitMs, "lagMs is " + lagMs);
+    assertTrue(lagMs <= 2L * commitMs, "lagMs is " + lagMs);
   }
 
   @Test
