@@ -32,7 +32,7 @@ record SpoolEntry(long batchNumber, @Nullable TreeKeyDecoder key, @Nullable Ciph
 
   /** Returns the heap memory of an entry of old history, which has its own ciphertext. */
   long getHeapBytes() {
-    return requireCiphertext().totalLength() + OVERHEAD_BYTES;
+    return (long) requireCiphertext().totalLength() + OVERHEAD_BYTES;
   }
 
   boolean isComplete() {
