@@ -314,8 +314,19 @@ public record Placement(
   }
 
   private static long computeMedianDelayNs(List<NodeReport> reports) {
-    long[] delaysNs = reports.stream().mapToLong(it -> it.lag().sustainedNs()).sorted().toArray();
+    long[] delaysNs =
+        reports.stream().mapToLong(Placement::selectLastingDelayNs).sorted().toArray();
     return delaysNs.length == 0 ? 0 : delaysNs[delaysNs.length / 2];
+  }
+
+  /**
+   * A degraded node that has carried its clients before has no transient to outwait. Its clients
+   * would also leave within the second of a sustained delay, and take the evidence with them.
+   */
+  private static long selectLastingDelayNs(NodeReport report) {
+    return report.isDegraded() && !report.hasUnprovenLoad()
+        ? Math.max(report.lag().delayNs(), report.lag().sustainedNs())
+        : report.lag().sustainedNs();
   }
 
   private static double sumLoads(List<NodeReport> reports, ToDoubleFunction<Load> field) {

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,7 +117,6 @@ class LastingFaultsTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/drain-lags-behind-clients.md")
   void drainsSlowRelayBesideOneThatHasRecovered() {
     ScriptedRun run = throttleRelaysInTurn();
 
