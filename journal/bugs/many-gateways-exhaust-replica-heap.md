@@ -18,11 +18,16 @@ After the next leader was killed, it was elected again and exited with `OutOfMem
 | The resends after a failover | The first 256 KiB of every gateway at once, in the queue of a link that closes at 64 MiB | They wait while the link has 8 MiB queued |
 | Replies to logons while no entry is released | No limit | 16,384. A further logon gets `UNAVAILABLE` at once |
 | A clock summary that an ingress retains in an outage | Counted as about 70% of its objects | Retained encoded, and counted with its overhead |
+| An ingress's unread replies | 96 MiB of content, and a pool of 32 MiB for each worker | 96 MiB of capacity, and 64 MiB for all pools |
 
-The last three rows come from reading, and were not seen on real processes.
+The last four rows come from reading, and were not seen on real processes.
+
+The same load, twice after the fix, reached a snapshot of 36 and 40 MiB. No node exited or stalled in an allocation, also when the leader was killed and returned with an empty disk.
+The largest heap after a collection was 672 MiB on a replica, and 274 MiB on an ingress. All three were single runs on a busy machine, where orders took 0.3 to 5 s.
 
 **What remains.** The first firms can fill the 40 MiB, and each further gateway may still have 256 unconfirmed orders of up to 54 bytes. So the quota counts at most 94 MiB, of which a snapshot has 78.
-A snapshot still enters its connection's queue as a whole.
+That case has not run on real processes. A snapshot still enters its connection's queue as a whole.
+An ingress limits incomplete frames only for each connection, to 32 KiB and one TLS record.
 
 **Tests.** `ReplicaMemoryTest` counts the allocated bytes. It, `OutcomeStoreTest.staysNearTotalWithLargestGatewayCount` and `LogonRetryTest` failed before the fix.
-`OutcomeResendTest` and `PositionedByteQueueTest` were written after it. The buffers of the log's messages and the ingress's summaries have no test of their memory.
+`OutcomeResendTest` and `PositionedByteQueueTest` were written after it. The buffers of the log's messages and the ingress's changes have no test of their memory.

@@ -20,6 +20,17 @@ A fragment is unresolved until its results are, so the orders of that worker cou
   Only 60 ms of that backlog count, since on a slow link or disk the results cause it.
 - [A result in one of many topics costs less](../private-results.md#the-cost-of-a-result).
 
+On real processes, 2,000 orders a second ran beside 15 s of flood in 100,000 topics. Each row is one run of 7 nodes and both clients on 7 CPUs of a busy machine. No order was refused as `OVERLOADED`.
+
+| Flood | Results a second | An order's longest wait |
+|---|---|---|
+| 16 bytes, at the other ingress | 543,000 | 76 ms |
+| 16 bytes, at the same ingress | 563,000 | 211 ms |
+| 16 bytes, from four publishers | 528,000 | 103 ms |
+| 1,024 bytes, from four publishers | 110,000 | **613 ms** in the first 6 s, and 207 ms afterwards. About 12 orders were refused as late |
+
+The last row misses the target of 300 ms. We did not trace it; the first use of the relay's spool and of the new code both fall in those seconds. On 4 CPUs that other jobs saturated, the longest wait was 2.3 s, and 311 ms before the flood.
+
 **Cost.** After a pause, a publisher's window starts at 128 KiB instead of 2 MiB, and about doubles in each round trip.
 
 **Test.** `ResultFloodTest` has one to four publishers, at the trader's worker and at others, with payloads of 16 and 1,000 bytes. Virtual time does not pass while results are labelled, so it sets the duration of a batch to 25 ms.

@@ -132,6 +132,7 @@ public final class LogFiles {
   }
 
   /** Completes the checksum of a buffer from {@link #allocateContent}. */
+  @SuppressWarnings("ByteBufferBackingArray") // That buffer spans its whole array.
   static byte[] finishContent(ByteBuffer content) {
     byte[] bytes = content.array();
     ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(computeChecksum(bytes));

@@ -54,6 +54,9 @@ public final class IngressWorker implements Agent {
   private static final long MIN_LOSSY_STALL_NS = MILLISECONDS.toNanos(2);
   private static final long REPAIR_TIME_NS = MILLISECONDS.toNanos(10);
 
+  /** The unused queue storage that all workers of a node keep together. */
+  private static final long MAX_POOLED_BYTES = 64 << 20;
+
   private static final int MAX_UNSENT_OUTCOMES_LENGTH = 64 * 1024;
 
   private final IngressConfig config;
@@ -126,6 +129,7 @@ public final class IngressWorker implements Agent {
     this.network = network;
     network.enableArrivalTimes();
     network.limitPollDuration(MAX_POLL_DURATION_NS);
+    network.limitPooledBytes(MAX_POOLED_BYTES / config.workerCount());
     processor =
         new FrameProcessor(
             config, network, clocks, admission, controller, pacer, replies, fragments, monitor);

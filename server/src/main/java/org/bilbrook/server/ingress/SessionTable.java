@@ -47,7 +47,7 @@ final class SessionTable {
   private static final String HISTORY_CHANGED_REASON =
       "the log was restored or recovered by force; earlier acknowledgements may be void";
 
-  /** The most bytes that a node queues for all gateways, divided among its workers. */
+  /** The most memory of a node's queues to all gateways, divided among its workers. */
   private static final long MAX_QUEUED_BYTES = 96 << 20;
 
   /** The outcomes of fewer orders may stay in the replicas until the gateway's next order. */
@@ -147,11 +147,11 @@ final class SessionTable {
   void limitQueuedBytes() {
     long excessBytes = -MAX_QUEUED_BYTES / config.workerCount();
     for (int index = 0; index < sessions.size(); index++) {
-      excessBytes += sessions.get(index).connection.getQueuedBytes();
+      excessBytes += getUnreadMemory(sessions.get(index));
     }
     while (excessBytes > 0) {
       GatewaySession session = findLongestQueue();
-      excessBytes -= session.connection.getQueuedBytes();
+      excessBytes -= getUnreadMemory(session);
       disconnect(
           session,
           DisconnectCode.TIMEOUT,
@@ -160,13 +160,20 @@ final class SessionTable {
     }
   }
 
+  /** Returns the memory of the session's queues, or 0 if its gateway has read every message. */
+  private static int getUnreadMemory(GatewaySession session) {
+    return session.connection.getQueuedBytes() == 0
+        ? 0
+        : Math.toIntExact(session.connection.getQueueCapacity());
+  }
+
   private GatewaySession findLongestQueue() {
     var bytesByFirmId = new Int2IntCounterMap(0);
-    sessions.forEach(it -> bytesByFirmId.addAndGet(it.firm.id(), it.connection.getQueuedBytes()));
+    sessions.forEach(it -> bytesByFirmId.addAndGet(it.firm.id(), getUnreadMemory(it)));
     return Collections.max(
         sessions,
         Comparator.<GatewaySession>comparingInt(it -> bytesByFirmId.get(it.firm.id()))
-            .thenComparingInt(it -> it.connection.getQueuedBytes()));
+            .thenComparingInt(SessionTable::getUnreadMemory));
   }
 
   /** A gateway has at most one pending session at a worker, and its standby publishers another. */

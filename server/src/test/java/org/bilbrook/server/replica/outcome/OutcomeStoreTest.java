@@ -58,7 +58,7 @@ class OutcomeStoreTest {
     var limitedIds = new BitSet();
     int count = 200;
     short[] indexes = new short[count];
-    for (long sequence = 1; sequence < 100 * count; sequence += count) {
+    for (long sequence = 1; sequence < 100L * count; sequence += count) {
       store.getQuota().findLimitedGateways(limitedIds);
       for (int id = 0; id < Limits.MAX_GATEWAY_COUNT; id++) {
         // The gateways of the large firm ignore their limit, until the leader confirms for them.
