@@ -120,6 +120,30 @@ computed SHA-256. **16% of the orders were refused as `OVERLOADED`.**
 - **The order path: waiting for others.** Both followers lost over a quarter of their CPU time, and received only 53 and 68 of the 78 MB/s. The CPU test had not predicted that, since steal time comes with traffic.
   At that commit delay, 64 entries of 3.6 ms also cap the rate. The sequencer thread computed for two thirds of a core.
 
+## Fourth table
+
+Commit 1d9a13ea, with [the edges' changes](edge-cost.md) and the leader's first ones; 20 s under the profiler. These 100 hosts had AVX-512 IFMA, and lost a median of 12% to steal under traffic. The 13 that lost least carried the
+order path. 3.3% of the orders were refused. [A bug of the benchmark](bugs/summary-exceeds-message-limit.md) lost 24 edges' recordings, so the run has no latencies of deliveries, and the rows cover the other 62.
+
+| Phase | Half of the hosts | 90% | The last |
+|---|---|---|---|
+| Window, with the leader's backlog | Not measured | Not measured | 96 / 1,400 |
+| Merge | | | 1.7 / 7.0 |
+| Commit | | | 139 / 426 |
+| An edge's median lag behind the orders | 757 | 801 | 1,130 |
+
+| Hosts | Computing | Network | Disk | Polling | Other kernel time | Steal | Idle |
+|---|---|---|---|---|---|---|---|
+| Gateways, 5 | 11 | 16 | 0 | 19 | 1 | 9 | 44 |
+| Ingresses, 5 | 10 | 18 | 0 | 16 | 1 | 6 | 49 |
+| Leader | 22 | 21 | 1 | 4 | 4 | 19 | 28 |
+| Followers, 2 | 12 | 15 | 1 | 11 | 1 | 2 | 59 |
+| The fastest 90% of the edges, 55 | 14 | 21 | 0 | 4 | 2 | 15 | 45 |
+| The other edges, 7 | 14 | 20 | 0 | 4 | 2 | 12 | 48 |
+
+- **The edges' tail is nearly gone.** Edges that lost 30 to 41% of their CPU time stayed within 50 ms of the median edge. One edge reported that it was 2.7 s late.
+- **The leader's link is the limit.** Its host lost up to 40%, and the tunnel's one thread took 81% of a core at 252 MB/s. The followers were healthy, yet a commit took 139 ms.
+
 ## What stands in the way
 
 - **The tail is slow hosts.** The last edges lose 37% of their CPU time, against 5% for the rest, and the bare prototype's last edge is as late. Their participants share the host, so that work cannot move. Only fewer participants on an edge, or dedicated hosts, help.

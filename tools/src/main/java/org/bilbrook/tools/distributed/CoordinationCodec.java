@@ -17,7 +17,7 @@ import org.bilbrook.transport.Connection;
  */
 final class CoordinationCodec {
   static final int HEADER_LENGTH = 2;
-  private static final byte VERSION = 5;
+  private static final byte VERSION = 6;
 
   /** A {@link Probe}, in either direction. */
   static final byte PROBE = 1;
@@ -42,6 +42,9 @@ final class CoordinationCodec {
 
   /** A load process's assignment as JSON, or in reply the {@link Firms} of its clients. */
   static final byte FIRMS = 8;
+
+  /** One {@link HostDelay} as JSON. Those of a whole run can exceed any message's limit. */
+  static final byte HOST_DELAY = 9;
 
   /** The credentials of a thousand firms that each list a thousand endpoints. */
   static final int MAX_MESSAGE_LENGTH = 64 << 20;
@@ -81,8 +84,7 @@ final class CoordinationCodec {
       List<String> hostedNodeNames) {}
 
   /** What a load process adds to the report. */
-  record Summary(
-      long timeUncertaintyNs, List<String> failures, HostReport host, List<HostDelay> hostDelays) {}
+  record Summary(long timeUncertaintyNs, List<String> failures, HostReport host) {}
 
   private CoordinationCodec() {}
 

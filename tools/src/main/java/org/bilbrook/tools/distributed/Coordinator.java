@@ -199,7 +199,7 @@ public final class Coordinator {
         new RunDescriptionBuilder(workload, plan)
             .describeRun(RunDescriptionBuilder.readSettings(cluster), 0, uncertaintyNs);
     try (var checker = new PromiseChecker(description, sampleFile)) {
-      uploads.forEach(upload -> checker.addHostDelays(upload.summary().hostDelays()));
+      uploads.forEach(upload -> checker.addHostDelays(upload.hostDelays()));
       RecordingSet.replayRecordings(
           uploads.stream().flatMap(upload -> upload.files().stream()).toList(), checker);
       uploads.forEach(upload -> upload.summary().failures().forEach(checker::reportFailure));

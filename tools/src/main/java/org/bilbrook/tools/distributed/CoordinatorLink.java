@@ -53,6 +53,7 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
   private final CompletableFuture<RunPlan> plan = new CompletableFuture<>();
   private final CompletableFuture<Void> completed = new CompletableFuture<>();
   private final Deque<Path> pendingFiles = new ArrayDeque<>();
+  private final Deque<HostDelay> pendingDelays = new ArrayDeque<>();
   private volatile Probe ownProgress = Probe.INITIAL;
   private volatile Probe runProgress = ownProgress;
   private @Nullable Summary pendingSummary;
@@ -125,10 +126,11 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
       throws IOException, InterruptedException {
     // The load has ended, so these exchanges are fast, and bound the error that it has caused.
     TimeUnit.NANOSECONDS.sleep(2 * ClockSteering.WINDOW_NS);
-    var summary = new Summary(steering.getUncertaintyNs(), failures, host, hostDelays);
+    var summary = new Summary(steering.getUncertaintyNs(), failures, host);
     withConnection(
         _ -> {
           pendingFiles.addAll(files);
+          pendingDelays.addAll(hostDelays);
           pendingSummary = summary;
         });
     Futures.awaitResult(completed, Futures.UPLOAD_TIMEOUT, "the upload of the recordings");
@@ -264,6 +266,9 @@ final class CoordinatorLink implements LoadSession.DrainTarget, AutoCloseable {
         currentFile = FileChannel.open(file);
         CoordinationCodec.sendJson(
             connection, CoordinationCodec.FILE_NAME, file.getFileName().toString());
+      } else if (!pendingDelays.isEmpty()) {
+        CoordinationCodec.sendJson(
+            connection, CoordinationCodec.HOST_DELAY, pendingDelays.removeFirst());
       } else {
         CoordinationCodec.sendJson(connection, CoordinationCodec.SUMMARY, summary);
         isSummarySent = true;

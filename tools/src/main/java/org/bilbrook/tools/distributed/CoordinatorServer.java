@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
+import org.bilbrook.checker.HostDelay;
 import org.bilbrook.server.node.admin.CertificateStore;
 import org.bilbrook.tools.distributed.CoordinationCodec.Firms;
 import org.bilbrook.tools.distributed.CoordinationCodec.Logons;
@@ -35,7 +36,7 @@ final class CoordinatorServer implements AutoCloseable {
   private static final Pattern FILE_NAME = Pattern.compile("[0-9]+\\.[a-z]+");
 
   /** The results of one load process. */
-  record Upload(String host, Summary summary, List<Path> files) {}
+  record Upload(String host, Summary summary, List<Path> files, List<HostDelay> hostDelays) {}
 
   private final int processCount;
   private final TrueClock clock;
@@ -109,6 +110,7 @@ final class CoordinatorServer implements AutoCloseable {
       connection.close("not one of the " + processCount + " load processes");
       return (_, _, _, _, _) -> {};
     }
+    connection.setMaxMessageLength(CoordinationCodec.MAX_MESSAGE_LENGTH);
     peers.add(new Peer(connection, peers.size()));
     return peers.getLast();
   }
@@ -123,6 +125,7 @@ final class CoordinatorServer implements AutoCloseable {
     private final int index;
     private final String host;
     private final List<Path> files = new ArrayList<>();
+    private final List<HostDelay> hostDelays = new ArrayList<>();
     private Probe progress = Probe.INITIAL;
     private @Nullable Logons logons;
     private @Nullable Upload upload;
@@ -156,6 +159,8 @@ final class CoordinatorServer implements AutoCloseable {
               startFile(CoordinationCodec.readJson(buffer, offset, length, String.class));
           case CoordinationCodec.FILE_DATA ->
               fileOutput.write(CoordinationCodec.readBytes(buffer, offset, length));
+          case CoordinationCodec.HOST_DELAY ->
+              hostDelays.add(CoordinationCodec.readJson(buffer, offset, length, HostDelay.class));
           case CoordinationCodec.SUMMARY ->
               addSummary(CoordinationCodec.readJson(buffer, offset, length, Summary.class));
           case CoordinationCodec.FAILURE ->
@@ -240,7 +245,7 @@ final class CoordinatorServer implements AutoCloseable {
     /** The summary's echo tells the load process that it may exit. */
     private void addSummary(Summary summary) throws IOException {
       fileOutput.close();
-      upload = new Upload(host, summary, List.copyOf(files));
+      upload = new Upload(host, summary, List.copyOf(files), List.copyOf(hostDelays));
       CoordinationCodec.sendJson(connection, CoordinationCodec.SUMMARY, summary);
       connection.flush();
       recordEnd();
