@@ -38,6 +38,21 @@ A flood from one address [no longer precedes](bugs/handshake-flood-delays-logons
 That does not cure this scenario, whose rates mostly stay within the budget's burst. With it, two runs on 32 cores had a p99 of 28 and 20 ms, and the run between them without
 the misbehaving firms 11 ms. The vCPUs waited for their host for 591 s during the three.
 
+## On a quiet host
+
+With 0.5.0 on 32 vCPUs, a warm-up of 10 s and 7 measured seconds, the runs alternated. No order of another firm was refused.
+
+| Misbehaviour | p50, ms | p99, ms | The window's p99, ms |
+|---|---|---|---|
+| None | 2.3, 2.1, 2.0 | 3.5, 4.0, 3.6 | 1.5, 1.4, 1.3 |
+| All | 2.2, 2.1, 2.1 | 5.0, 5.1, 6.8 | 3.3, 1.8, 4.7 |
+
+**The p99 rises by 28 to 87%, so the target of 20% is missed.** Handshakes are not the cause here: in a profile they took 0.1 cores of each ingress, and bad connections about 5% of its worker.
+Of the slowest batches, 84, 87 and 116 waited about 5 ms for one gateway, the one that reconnects with a backlog, and at most 7 for any other in the window stage.
+
+By reading, that wait is not charged. `FrameProcessor.advanceWatermark` adds a gateway's recent transit, up to `max_window`, to the time at which it is late and to `minOpenNs`, and the frames of a backlog have a long transit.
+The rule below only withholds credit once a looping gateway is late. Ignoring its transit too was not tried; it would refuse an honest looping gateway on a long path.
+
 ## The reconnect loop
 
 A slot waits for a late gateway as long as its firm has credit, which is 0.5% of the time at each worker. That

@@ -45,6 +45,21 @@ We did not find why. Two guesses are untested: the publisher, an unpinned JVM, t
 The checker reports one for each participant that ends before the last recorded batch, and the publisher continues after the load. Those reports' messages were not kept, so two smaller runs checked it.
 With a publisher that outlived the run, four participants lacked only the last 617 records. With one that stopped first, there was no `gap`. A publisher in the scenario file would avoid both counts.
 
+### After the changes of 0.5.0
+
+The publisher was confined with `taskset` to the five CPUs without a pinned thread, and held its rate. `peak.toml` ran with a warm-up of 9 s and 7 measured seconds, on 32 vCPUs of an AMD EPYC, alternately without and with 200,000 results a second.
+
+| Latency in ms | Without results | With results |
+|---|---|---|
+| p50 | 12.1, 7.0, 6.8 | 7.5, 8.1, 6.2 |
+| p99 | 53, 29, 11.6 | 18.5, 19.7, 12.1 |
+| p99 of acknowledgements | 39, 17.9, 16.8 | 18.7, 20.6, 16.9 |
+| vCPU wait, s, with a further scenario | 76, 0.5, 0.3 | 0.5, 0.5, 0.3 |
+
+The target of 1.5 times is met in each pair, and no order was refused beside the results. The worst run with results has 1.7 times the p99 of the best without. The runs differ mostly in the participants' last delivery.
+The runs include all of this release's changes to the leader until then, so they do not show which one helped. An earlier single run on 28 busy CPUs had 63 ms against 26, nearly all of it in the last delivery.
+Before those changes, a profile showed results as about 12% of a sequencer thread that orders already kept 80% busy.
+
 ## The cost of a result
 
 The figure above covers only labelling. `bin/leader-benchmark 5 2e3 2 -DresultsPerSecond=500000` measures the whole sequencer thread, with names of 36 bytes and 600 recipients.
