@@ -76,12 +76,14 @@ final class HostDelayMonitor implements AutoCloseable {
   /**
    * Starts the measurement.
    *
+   * @param loadStartNs the time from which the clients were scheduled to send
    * @param dataDirectory a directory on the nodes' disk, or null without a node
    * @param listener is called on the monitor's thread
    */
   HostDelayMonitor(
       NanoClock trueClock,
       LoadGenerator load,
+      long loadStartNs,
       @Nullable Path dataDirectory,
       Consumer<HostDelay> listener)
       throws IOException {
@@ -101,6 +103,10 @@ final class HostDelayMonitor implements AutoCloseable {
     var _ = takeOwnCpuNs();
     previousCounters = readCounters();
     intervalStartCounters = previousCounters;
+    if (previousCounters.timeNs() > loadStartNs) {
+      // Only a stall of this process delays the start of the measurement, and so of the load.
+      probeStalls.recordDelay(loadStartNs, previousCounters.timeNs());
+    }
     sampling =
         scheduler.scheduleWithFixedDelay(
             this::sampleCounters, COUNTER_PERIOD_MS, COUNTER_PERIOD_MS, MILLISECONDS);

@@ -111,7 +111,13 @@ public final class LoadSession {
       throws IOException, InterruptedException {
     Path dataDirectory =
         nodeControl == null || nodes.isEmpty() ? null : nodeControl.config().getDirectory();
-    try (var delayMonitor = new HostDelayMonitor(clock, load, dataDirectory, hostDelayListener)) {
+    try (var delayMonitor =
+        new HostDelayMonitor(
+            clock,
+            load,
+            plan.measurementStartNs() - workload.getScenario().warmupNs(),
+            dataDirectory,
+            hostDelayListener)) {
       HostReport report = runAndDrainLoad(plan, drainTarget, faultListener);
       delayMonitor.finishSampling();
       return report;
