@@ -25,7 +25,7 @@ and adds up to three threads on 32 cores: `peak.toml` has 7 instead of 4. That i
 | A memory queue for each recording, merged by time marks | Not tried: once the memory is full, an idle recording would stop the merge |
 | **One memory queue of encoded blocks, in the order of arrival** | Chosen. It reuses the recording format, and the order of arrival is the merge |
 
-A run that exceeds the limit, such as `soak.toml`, is checked during the load with a constant delay, and its summary says so.
+A run that would exceed the limit, such as `soak.toml`, is [checked from its start](bugs/soak-collapses.md) with a constant delay, and its summary says so.
 No timed thread writes to the checker's queues any more, so the thread that allocated their chunks ahead is gone. A recording adds blocks,
 up to 64 MiB, instead of waiting for the thread that empties them.
 

@@ -31,5 +31,10 @@ An independent model tester accepted this as [a limit in principle](../../docs/c
 
 **Tests.** `StalledHostTest`, `EvictionTest`, `WindowTest.acceptsFreshOrderInFirstFrameAfterStall`, `StampSchedulerTest` and `OrderResubmitterTest`.
 
-**Open.** On 0.4.0, a model's runs without a fault refused 0.04% of the orders as late with 1,009 participants, and 1.6% in `ramp.toml` on 10 CPUs. A quiet market refused nine while a follower restarted.
-Under overlapping faults, two runs of an independent model tester refused 1% and 10%. None was traced, so it is not shown that clients' stalls explain them, and there is no expected-failure test.
+**The benchmark's gateway thread.** On 10 CPUs, `ramp.toml` drove 600 gateways from one thread, whose frames were 30 ms late at the median and up to 2 s. A stall of that thread overlapped every one of its late refusals.
+A small host now has up to four gateway threads. One run on 10 CPUs of a shared machine then refused 0.15% as late, against 23% in one run before, which compilers also disturbed. In `quiet.toml`, one run refused
+8 orders in the warm-up and none afterwards.
+
+**Open.** No stall of the gateway's own thread explains 22,069 of the remaining 37,220 refusals in `ramp.toml`. That run had 15,401 requests for the stream, and in a similar one the ingresses' sockets dropped 4,855 datagrams, so the repair of a
+lost datagram may be charged to the gateway. That is not shown. On 0.4.0, a quiet market refused nine orders while a follower restarted, and under overlapping faults two runs of an independent model tester refused 1% and 10%.
+Those were not traced, and there is no expected-failure test.

@@ -1,12 +1,22 @@
-# Open: the soak collapses after three minutes
+# The soak collapses after three minutes
 
 Found by a model that ran `soak.toml` on 0.4.0, shortened to 420 s and to 270 s, on an idle machine with 32 cores.
 
 **Symptom.** Both runs collapsed, at about 160 and 188 s. They refused 24% and 18% of the orders, nearly all as late, and lost none. The second fell from 2 million orders a second to 300,000 before any fault, and stayed there.
 It disconnected 184 healthy clients, and inverted 1,551 pairs beyond their true reported bounds.
 
-**Cause.** Not traced. The load threads were up to 6.5 s late, and the checker runs during the load once the recording exceeds 16 GiB, so the benchmark itself may be the trigger.
+**The harness's part.** The recording takes about 59 bytes an order, so it reached its limit of 16 GiB after 146 s. Only then did the checker start: uncompiled, with 0.9 µs of work an order, on
+the five CPUs that no polling thread had, and with little memory left to absorb a delay. A full queue blocks the load threads. That fits the times of both collapses, but was not reproduced:
+with a limit of 1 GiB, one run of 36 s on 32 idle cores held the rate, although paused participants then stayed 11 s behind.
 
-**Fix.** None was attempted.
+**Fix of that part.** `RecordingPlan` predicts the recording's size. A run that exceeds the limit, now 30 GiB, is checked from its start and 3 s behind the load, so that the whole limit is slack, and its layout leaves two more CPUs
+to the checker. Any other run touches its memory before the load. In the same run of 36 s, 687 of 72 million orders were refused, and the paused participants caught up.
 
-**Test.** None, because the cause is unknown and the run needs the whole machine for minutes.
+**The service's part.** The inversions are wrong corrections, within the declared bounds. In a build that logged large corrections, a clock with a stamp error of 11 µs and a true report of 38 µs was corrected by 213 µs
+for at least 87 ms after a stall of its gateway. The causal bracket was -445 to 91 µs at the first such frame, and about -71 to 99 µs afterwards, which excludes that correction. From reading, `GatewayClockEstimator` keeps
+the previous error for two blocks after a suspected jump, without limiting it to the bracket, also if that error came from a stalled probe. Five runs of 10 to 16 s with stalls of up to 0.6 s showed no such correction.
+
+**Open.** That correction is not fixed, and 20 minutes have not been seen to hold. One run of 250 s on a machine that was shared with compilers failed. Half of its participants fell behind in the warm-up and never returned, a gateway thread
+was up to 6.1 s late, and 10% of the orders were refused. Its recording took at most 3.5 of 10 GiB, so that lateness has another cause, which was not traced.
+
+**Test.** `RecordingSetTest.replaysEventsAfterTheDelayFarBelowTheMemoryLimit` and `ThreadLayoutTest` cover the harness's part. None shows the rest, which needs the whole machine for minutes.
