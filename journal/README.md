@@ -77,6 +77,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Session tags](session-tags.md)
 - [The spool, and catching up as the live stream](spool.md)
 - [Catching up on a forwarding edge](catch-up.md)
+- [The cost of an edge with its participants](edge-cost.md)
 - [Readers that fall behind](slow-readers.md)
 - [Which replaying reader goes first](replay-order.md)
 - [The cost of one delivery, and the tail of a large audience](fanout-cost.md)

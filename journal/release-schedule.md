@@ -49,7 +49,7 @@ contended 8-core machine, three alternating runs:
 The cap saves 2 to 5 ms at the median, and costs late marks on such a host. The spread's p99 was 10 to
 20 ms either way, so waiting had not bought a narrow spread.
 
-The schedule has since changed to separate the arrival of a ciphertext from the cost of its round, and the
+The cap now follows [the lower quartile](edge-cost.md#the-wait-for-the-tree). The schedule has also changed to separate the arrival of a ciphertext from the cost of its round, and the
 window lost its factor of 1.1; see [the cost of a delivery](fanout-cost.md).
 
 ## The batch interval fed back into itself

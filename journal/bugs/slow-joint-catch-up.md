@@ -8,15 +8,15 @@ a second. At half that rate they catch up.
 ## Cause
 
 In [the profile](../peak-regression.md), the benchmark's four participant threads were the limit, at about 800 MB/s each
-for eight feeds. `replay_rate_bytes` is over ten times the feed, so it is not the cause. Whether the relays are fast
-enough for 32 participants with a thread each has not been measured.
+for eight feeds. `replay_rate_bytes` is over ten times the feed, so it is not the cause. An edge with 13 participants on six CPUs
+[caught up](../edge-cost.md#changes) at 1.3 to 1.6 times the feed's rate with three participant threads, and at 1.8 to 2.3 with a thread for each.
 
 That capacity explains the figure: 100 MB/s for each feed of 88 MB/s leaves 0.136 s a second. In simulation, 32 participants whose links
 carry 1.125 and 2 times the feed read 1.129 and 2.007 times its batches, so no timeout, priority or rate limit holds them back.
 
 ## Fix
 
-None for this case. It needs more capacity or faster code: a byte costs the relay and the client about 0.9 ns each. `catch-up.toml`, with six participant threads, gave 1.2 times the feed's rate
+Distributed runs now have a thread for each such participant. None for the benchmark on one machine, whose participants have six or seven pinned CPUs. It needs more capacity or faster code: a byte costs the relay and the client about 0.9 ns each. `catch-up.toml`, with six participant threads, gave 1.2 times the feed's rate
 in one run whose vCPUs waited for 324 s. Between real hosts without AVX-512 IFMA it was 1.0 to 1.1. [Three causes in the logic](../catch-up.md) of forwarding edges are fixed.
 
 ## Cost
