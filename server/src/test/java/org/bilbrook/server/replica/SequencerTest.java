@@ -355,11 +355,11 @@ class SequencerTest {
   @Test
   void keepsUpWhileEachCommitTakes300Milliseconds() {
     int commitMs = 300;
-    int ordersPerMs = 200;
+    int ordersPerMs = 1000;
     InMemoryLog log = fixture.log;
     log.isCommitting = false;
     var commitTimesMs = new ArrayDeque<Integer>();
-    int durationMs = 4000;
+    int durationMs = 2500;
     for (int timeMs = 0; timeMs < durationMs; timeMs++) {
       for (ScriptedSource source : List.of(first, second)) {
         source.addOrders(source == first ? 0 : 1, fixture.getTimeNs(), 1000, ordersPerMs / 2, 8);
