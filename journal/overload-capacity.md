@@ -15,11 +15,13 @@ A backlog that grows or stands while the leader commits is overload. The [admitt
 | `ExcessMeter` | The backlog of the longest stall is exempt, and must shrink by a fifth each second | A commit of 350 ms near the capacity refuses orders |
 | | So is that of the first second after a failover or a drain, at most every 2 s | 687 to 1,218 [moved orders](bugs/restarted-ingress-refuses-moved-load.md) are refused |
 | `LeaderRates` | The threshold is 230 ms at the rate of the leader while it runs. With a queue that estimate falls within 500 ms | See the next table |
-| Slot lag | A backlog that is not much older than the worker's open slots is no queue | A saturated ingress refuses 3% |
+| | After 2 s of a queue it is the mean rate | Bursts of outcomes let a backlog of 500 ms stand |
+| `CommitDelayMeter` | The commit time counts as base delay only up to 150 ms, or four gaps between commits | Behind a saturated link outcomes take 2.4 s instead of 0.8, and the delay keeps growing |
+| Slot lag | One and a half times the recent lag of the worker's slots is no queue | A saturated ingress refuses 3% |
 | `ReadMeter` | The leader reports the mean length that it reads from a worker. A worker below that waits for 750 ms | A surge at one worker refuses 8,344 orders at the other |
 | | A worker that is not read, while the leader idles for another, counts that time as base delay | A throttled ingress causes 35,200 refusals at the healthy one |
 
-The counts are from the simulated tests, with that part removed. The last two parts exist because a worker sees the same backlog whoever causes it, and the peak rate had hidden that.
+The counts are from the simulated tests, with that part removed. `ReadMeter` exists because a worker sees the same backlog whoever causes it, and the peak rate had hidden that.
 A leader of 0.4.0 reports neither, so during an upgrade a worker can shed for another's fault.
 
 ## Measured
@@ -57,9 +59,12 @@ against 1,496 ms in one before. Goodput was 96 to 105% of that measured just abo
 
 ## What failed
 
-- Ending an overload only when the excess, including refused demand, had returned to 0 started the shedding of a full restart's backlog too late: outcomes still took 2.8 s after 5 s. The limit of 3 s of the capacity therefore stays.
+- The rule that an exempt backlog must shrink was to replace the limit of 3 s of the capacity. It started the shedding of a full restart's backlog too late: outcomes still took 2.8 s after 5 s. Both stay.
 - A leader whose duty cycle takes 200 to 300 ms looked like a series of stalls, so its rate was never measured, and outcomes took 2.5 s. A stall that directly follows another now counts.
-- The peak of the base delay in the threshold did not spare a saturated ingress, because the measured capacity fell at the same time. The rule on the backlog's age does.
+- The peak of the base delay in the threshold did not spare a saturated ingress, because the measured capacity fell at the same time. A minimum age of the backlog did, but on a slow host it let an eightfold surge queue for 1,770 ms, against 520 ms with the lag in the threshold.
+- The first version kept four median commit times as the base delay. On 100 hosts the leader's link was saturated, commits took 139 ms at the median, and a backlog of 0.7 to 1.5 s stood for 10 s before any refusal.
+  The simulation showed that the link's queue raises the commit time, and so its own target. `CommitDelayMeter` has not run on many hosts.
+- Exempting only twice the capacity during a stall shortened a surge's wait from 1,180 to 1,070 ms, and was removed.
 - A floor of 10% for the admitted rate refused light senders behind slow commits. At 25%, a loss of two thirds of the capacity took over 2 s to drain. The floor is 20%, down from 30%.
 - The base queue of 256 KiB was 300 ms at a low capacity. It is now at most 50 ms.
 
@@ -67,6 +72,7 @@ against 1,496 ms in one before. Goodput was 96 to 105% of that measured just abo
 
 - The aim was to remove a controller. The peak rate is gone, but the start of an overload has more rules than before.
 - Lost time that comes in long stalls is answered late, since each stall could be the last: see the first table.
-- At two thirds of lost capacity, with duty cycles of 300 ms, the first outcomes took 1.4 to 2.7 s in the simulation. One of three seeds still exceeded 500 ms after 2 s.
+- At two thirds of lost capacity, with duty cycles of 300 ms and more, the first outcomes took 1.4 to 2.2 s in the simulation. Three of six seeds still exceeded 500 ms after 2 s.
+- A load that starts at the peak rate on cold JVMs is a surge. On 100 hosts, 270,000 orders were refused in its first second.
 - For 3 s after an overload nothing is exempt, so a stall then refuses orders.
 - A surge in the second after a failover is shed only after that second.

@@ -126,7 +126,7 @@
     <field name="positionNs" id="8" type="int64" description="The market time at which the leader last received a fragment of this source, or declined to read one"/>
     <field name="mustEvacuate" id="2" type="Flag" description="The source is draining or excluded, and tells its gateways to move"/>
     <field name="frameIntervalNs" id="5" type="int32" description="The largest that a source with sessions requires"/>
-    <field name="commitDelayNs" id="6" type="int64" description="From the arrival of the source's closed slot to its commit, without a queue: the wait for the slowest source, and four times the median commit time"/>
+    <field name="commitDelayNs" id="6" type="int64" description="From the arrival of the source's closed slot to its commit, without a queue: the wait for the slowest source, and up to four times the median commit time"/>
     <field name="isSpaceExhausted" id="150" type="Flag" description="Trading is halted for disk space, so the source reads no results. 0.4.0 omits it"/>
     <field name="meanReadLength" id="151" type="int64" description="The length of the runs that the leader has read since its last status, divided by the number of sources with sessions. 0.4.0 omits it"/>
     <group name="displacedGateways" id="3" description="Gateways of failing, draining or excluded sources. The source sends Move to those that have a standby connection to it">

@@ -15,7 +15,7 @@ final class ExcessMeter {
   /** A shorter stall does measure the capacity if it directly follows a stall or an overload. */
   private static final long MIN_OUTAGE_NS = MILLISECONDS.toNanos(1000);
 
-  /** If successive stalls leave only this share of the demand, the next counts before its end. */
+  /** If successive stalls leave only this share of the demand, a further gap ends the exemption. */
   private static final double SHORTAGE_SHARE = 0.7;
 
   /** An exempt backlog must shrink at least with this time constant. */
@@ -41,7 +41,9 @@ final class ExcessMeter {
   private long previousResolvedLength;
   private long previousBacklogLength;
   private double excessLength;
-  private boolean wasStall;
+
+  /** The number of stalls up to that period, with no other progress between them. */
+  private int stallCount;
 
   /** An equal share of what the leader has read since that period. */
   private long equalShareLength;
@@ -77,16 +79,21 @@ final class ExcessMeter {
     long backlogLength = backlog.getBacklogLength();
     long resolvedLength = backlog.getResolvedLength() - previousResolvedLength;
     long growthLength = backlogLength - previousBacklogLength;
-    if (resolvedLength == 0 && backlogLength > 0) {
-      boolean isShortage =
-          wasStall && rates.getResolvedBytesPerNs() < SHORTAGE_SHARE * demandBytesPerNs;
-      return wasOverloaded || (isShortage && !isInGrace(nowNs)) ? excessLength + growthLength : 0;
-    }
     long elapsedNs = nowNs - progressTimeNs;
+    if (resolvedLength == 0 && backlogLength > 0) {
+      if (wasOverloaded) {
+        return excessLength + growthLength;
+      }
+      boolean isShortage =
+          stallCount > 1
+              && elapsedNs > LeaderRates.IN_FLIGHT_AGE_NS
+              && rates.getResolvedBytesPerNs() < SHORTAGE_SHARE * demandBytesPerNs;
+      return isShortage && !isInGrace(nowNs) ? (double) backlogLength : 0;
+    }
     boolean isStall = elapsedNs > rates.scaleDurationNs(MAX_PROGRESS_GAP_NS);
     if (elapsedNs > rates.scaleDurationNs(MIN_OUTAGE_NS)) {
       outageEndNs = nowNs;
-    } else if (!isStall || wasStall || wasOverloaded) {
+    } else if (!isStall || stallCount > 0 || wasOverloaded) {
       rates.addInterval(
           elapsedNs, resolvedLength, equalShareLength, baseDelayNs, backlog.getBacklogAgeNs(nowNs));
     }
@@ -96,7 +103,8 @@ final class ExcessMeter {
       excessLength = 0;
     } else if (!wasOverloaded && isStall) {
       // Only the longest of successive stalls is exempt, since together they are lost capacity.
-      excessLength = backlogLength - Math.max(previousBacklogLength - excessLength, growthLength);
+      excessLength =
+          backlogLength - Math.max(previousBacklogLength - excessLength, (double) growthLength);
     } else {
       excessLength += growthLength + (double) backlogLength * elapsedNs / DRAIN_TIME_CONSTANT_NS;
     }
@@ -104,7 +112,7 @@ final class ExcessMeter {
     progressTimeNs = nowNs;
     previousResolvedLength += resolvedLength;
     previousBacklogLength = backlogLength;
-    wasStall = isStall;
+    stallCount = isStall ? stallCount + 1 : 0;
     equalShareLength = 0;
     return excessLength;
   }

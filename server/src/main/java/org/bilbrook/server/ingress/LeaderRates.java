@@ -12,7 +12,7 @@ final class LeaderRates {
   static final long IN_FLIGHT_AGE_NS = MILLISECONDS.toNanos(30);
 
   // The fast average follows the start of a surge, and the slow one bridges bursts of outcomes.
-  private static final long FAST_TIME_CONSTANT_NS = MILLISECONDS.toNanos(80);
+  private static final double FAST_TIME_CONSTANT_NS = (double) MILLISECONDS.toNanos(80);
   private static final long SLOW_TIME_CONSTANT_NS = MILLISECONDS.toNanos(250);
 
   /** With a queue, the capacity falls to the resolved rate with this time constant. */
@@ -21,6 +21,10 @@ final class LeaderRates {
   /** Without a queue the resolved rate is only the load, so the capacity is kept for longer. */
   private static final long IDLE_CAPACITY_TIME_CONSTANT_NS = MILLISECONDS.toNanos(20_000);
 
+  /** Behind a queue that has lasted this long, a peak is only a burst of outcomes. */
+  private static final long MAX_BURST_QUEUE_NS = MILLISECONDS.toNanos(2000);
+
+  private long queueDurationNs;
   private double fastBytesPerNs;
   private double slowBytesPerNs;
 
@@ -77,6 +81,11 @@ final class LeaderRates {
     baseDelayNs +=
         (currentBaseDelayNs - baseDelayNs) * elapsedNs / (FAST_TIME_CONSTANT_NS + elapsedNs);
     boolean hasQueue = backlogAgeNs > IN_FLIGHT_AGE_NS + baseDelayNs;
+    queueDurationNs = hasQueue ? queueDurationNs + elapsedNs : 0;
+    if (queueDurationNs > scaleDurationNs(MAX_BURST_QUEUE_NS)) {
+      capacityBytesPerNs = slowBytesPerNs;
+      return;
+    }
     double timeConstantNs =
         hasQueue ? scaleDurationNs(CAPACITY_MEASUREMENT_NS) : IDLE_CAPACITY_TIME_CONSTANT_NS;
     capacityBytesPerNs =

@@ -50,9 +50,9 @@ final class OverloadDetector {
   /** The allowance for a burst falls to 0 at this age, by which the rate is a measured limit. */
   private static final long MAX_BURST_AGE_NS = MILLISECONDS.toNanos(100);
 
-  // A backlog that is not much older than the recent lag of slots has waited for those, and not for
-  // the leader.
-  private static final double MAX_AGE_IN_SLOT_LAGS = 1.5;
+  // Orders that have waited for late slots are still in the backlog after those have closed, and a
+  // worker that is behind reads them in bursts. So a multiple of the recent lag is no queue.
+  private static final double SLOT_LAG_FACTOR = 1.5;
   private static final long SLOT_LAG_MEMORY_NS = MILLISECONDS.toNanos(1000);
 
   /** An overload ends once the spare capacity would drain the backlog in this time. */
@@ -120,7 +120,7 @@ final class OverloadDetector {
   void endPeriod(double demandBytesPerNs, long slotLagNs, long commitDelayNs, long nowNs) {
     maxSlotLagNs =
         Math.max(
-            slotLagNs,
+            (double) slotLagNs,
             maxSlotLagNs * SLOT_LAG_MEMORY_NS / (SLOT_LAG_MEMORY_NS + nowNs - periodStartNs));
     periodStartNs = nowNs;
     boolean wasOverloaded = nowNs - limitTimeNs < OVERLOAD_MEMORY_NS;
@@ -129,7 +129,7 @@ final class OverloadDetector {
     long ageNs = backlog.getBacklogAgeNs(nowNs);
     if (isOverloaded) {
       reviewOverload(demandBytesPerNs, nowNs);
-    } else if (ageNs > LeaderRates.IN_FLIGHT_AGE_NS + MAX_AGE_IN_SLOT_LAGS * maxSlotLagNs
+    } else if (ageNs > LeaderRates.IN_FLIGHT_AGE_NS
         && excessLength > computeMaxExcessLength(ageNs, demandBytesPerNs)) {
       isOverloaded = true;
       limitTimeNs = nowNs;
@@ -158,17 +158,17 @@ final class OverloadDetector {
 
   private double computeMaxExcessLength(long ageNs, double demandBytesPerNs) {
     double capacityBytesPerNs = rates.getCapacityBytesPerNs();
+    double delayNs = rates.getBaseDelayNs() + SLOT_LAG_FACTOR * maxSlotLagNs;
     if (demandBytesPerNs < LIGHT_WORKER_SHARE * rates.getEqualShareBytesPerNs()) {
       return BASE_QUEUE_LENGTH
           + BURST_LENGTH
-          + Math.max(capacityBytesPerNs, demandBytesPerNs)
-              * (MAX_LIGHT_WORKER_QUEUE_NS + rates.getBaseDelayNs());
+          + Math.max(capacityBytesPerNs, demandBytesPerNs) * (MAX_LIGHT_WORKER_QUEUE_NS + delayNs);
     }
     double surgeBytesPerNs =
         Math.clamp(demandBytesPerNs - MIN_SURGE_FACTOR * capacityBytesPerNs, 0, capacityBytesPerNs);
     return BASE_QUEUE_LENGTH
         + BURST_LENGTH * Math.max(0, 1 - (double) ageNs / MAX_BURST_AGE_NS)
-        + capacityBytesPerNs * (MAX_QUEUE_NS + rates.getBaseDelayNs())
+        + capacityBytesPerNs * (MAX_QUEUE_NS + delayNs)
         - surgeBytesPerNs * (MAX_QUEUE_NS - TARGET_QUEUE_NS);
   }
 }

@@ -65,7 +65,8 @@ final class ResultWindow {
 
   boolean hasCapacity() {
     return !isSpaceExhausted
-        && fragments.getUnresolvedResultLength() < Math.min(maxLength, MIN_LENGTH + recentLength);
+        && fragments.getUnresolvedResultLength()
+            < Math.min(maxLength, MIN_LENGTH + (long) recentLength);
   }
 
   boolean shouldPausePublisher(GatewaySession session) {

@@ -47,12 +47,6 @@ final class Leadership {
   /** A model is published again this often, so that a new participant can replay it. */
   private static final long MODEL_REPEAT_INTERVAL_NS = 10_000_000_000L;
 
-  /**
-   * The longest time from a slot's closure to its commit without a queue, in median commit times.
-   * Under group commit an entry takes up to two, and a slot can wait as long for a free entry.
-   */
-  private static final int MAX_COMMIT_DELAY_RATIO = 4;
-
   /** A horizon that is further behind market time than this is working through a backlog. */
   private static final long MIN_BACKLOG_AGE_NS = 100_000_000;
 
@@ -369,7 +363,7 @@ final class Leadership {
         source.link.setSpaceExhausted(halt.isSpaceExhausted());
         source.link.setCommitDelayNs(
             sources.getReadMeter().computeWaitNs(source, closedThroughNs, marketTimeNs)
-                + MAX_COMMIT_DELAY_RATIO * proposals.getUsualCommitNs());
+                + proposals.computeCommitDelayNs());
       }
     }
   }

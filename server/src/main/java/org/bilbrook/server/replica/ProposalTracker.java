@@ -35,6 +35,7 @@ final class ProposalTracker {
 
   private final StageTimer stages;
   private final NanoClock clock;
+  private final CommitDelayMeter commitDelays;
   private final int maxUncommittedCount;
   private final ArrayDeque<Proposal> uncommitted = new ArrayDeque<>();
   private final ArrayDeque<Proposal> unreleased = new ArrayDeque<>();
@@ -45,6 +46,7 @@ final class ProposalTracker {
   ProposalTracker(StageTimer stages, NanoClock clock, int maxUncommittedCount) {
     this.stages = stages;
     this.clock = clock;
+    commitDelays = new CommitDelayMeter(clock.nanoTime());
     this.maxUncommittedCount = maxUncommittedCount;
   }
 
@@ -69,6 +71,11 @@ final class ProposalTracker {
   /** Returns a running median of the time that a batch takes to commit. */
   long getUsualCommitNs() {
     return usualCommitNs;
+  }
+
+  /** Returns the longest time from a slot's closure to its commit without a queue. */
+  long computeCommitDelayNs() {
+    return commitDelays.computeDelayNs(usualCommitNs);
   }
 
   long getCommitIndex() {
@@ -120,6 +127,7 @@ final class ProposalTracker {
       stages.recordDuration(stage, nowNs - proposal.stageStartNs);
       if (stage == Stage.COMMIT) {
         long durationNs = nowNs - proposal.stageStartNs;
+        commitDelays.recordCommit(durationNs, nowNs);
         long stepNs = usualCommitNs == 0 ? durationNs : usualCommitNs / MEDIAN_STEP_DIVISOR + 1;
         usualCommitNs += Math.clamp(durationNs - usualCommitNs, -stepNs, stepNs);
       }

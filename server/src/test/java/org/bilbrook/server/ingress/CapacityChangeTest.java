@@ -20,13 +20,14 @@ class CapacityChangeTest {
   private static final int PERIOD_MS = 10;
   private static final long PERIOD_NS = MILLISECONDS.toNanos(PERIOD_MS);
   private static final long PERIOD_LENGTH = 500_000;
-  private static final double DEMAND_BYTES_PER_NS = (double) PERIOD_LENGTH / PERIOD_NS;
   private static final long COMMIT_DELAY_NS = MILLISECONDS.toNanos(10);
 
   private record Fragment(long endOffset, long sealTimeNs) {}
 
   private final ArrayDeque<Fragment> fragments = new ArrayDeque<>();
   private final OverloadDetector detector = new OverloadDetector(new QueueBacklog(), 0);
+  private long offeredLength = PERIOD_LENGTH;
+  private long slotLagNs;
   private long nowNs;
   private long admittedLength;
   private long resolvedLength;
@@ -94,6 +95,16 @@ class CapacityChangeTest {
   }
 
   @Test
+  void shedsSurgeWhileSlotsAreLate() {
+    slotLagNs = MILLISECONDS.toNanos(150);
+    runLoad(1.2, 3000);
+    offeredLength = 8 * PERIOD_LENGTH;
+    runLoad(1.2, 5000);
+
+    assertTrue(maxWaitMs <= 600, "maxWaitMs is " + maxWaitMs);
+  }
+
+  @Test
   void shedsStandingBacklog() {
     runLoad(1, 3000);
     runLoad(0, 900);
@@ -102,6 +113,20 @@ class CapacityChangeTest {
     runLoad(1, 10_000);
 
     assertTrue(maxWaitMs < 250, "maxWaitMs is " + maxWaitMs);
+  }
+
+  /** The leader resolves 100 ms of the load in two periods, and then nothing. */
+  @Test
+  void shedsStandingBacklogOfBurstyLeader() {
+    runLoad(1, 3000);
+    runLoad(0, 500);
+    for (int index = 0; index < 60; index++) {
+      maxWaitMs = 0;
+      runLoad(0, 80);
+      runLoad(5, 20);
+    }
+
+    assertTrue(maxWaitMs < 300, "maxWaitMs is " + maxWaitMs);
   }
 
   @Test
@@ -142,9 +167,9 @@ class CapacityChangeTest {
       nowNs += PERIOD_NS;
       long length =
           detector.isOverloaded()
-              ? Math.min(PERIOD_LENGTH, (long) (detector.computeAdmittedBytesPerNs() * PERIOD_NS))
-              : PERIOD_LENGTH;
-      refusedLength += PERIOD_LENGTH - length;
+              ? Math.min(offeredLength, (long) (detector.computeAdmittedBytesPerNs() * PERIOD_NS))
+              : offeredLength;
+      refusedLength += offeredLength - length;
       admittedLength += length;
       fragments.add(new Fragment(admittedLength, nowNs));
       long readLength =
@@ -155,7 +180,7 @@ class CapacityChangeTest {
         maxWaitMs = Math.max(maxWaitMs, NANOSECONDS.toMillis(waitNs));
       }
       detector.recordEqualShare(readLength);
-      detector.endPeriod(DEMAND_BYTES_PER_NS, 0, COMMIT_DELAY_NS, nowNs);
+      detector.endPeriod((double) offeredLength / PERIOD_NS, slotLagNs, COMMIT_DELAY_NS, nowNs);
     }
   }
 

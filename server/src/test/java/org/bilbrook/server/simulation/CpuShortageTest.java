@@ -261,6 +261,25 @@ class CpuShortageTest {
     assertResults(cluster.ledger.listEntries(startNs, Long.MAX_VALUE), ALL_ACKNOWLEDGED);
   }
 
+  /** The commit time then contains a queue. The links carry two fifths of the load. */
+  @Test
+  void saturatedReplicationLinkIsShed() {
+    run.setLoad(0, LoadedRun.TRADER_COUNT, NEAR_CAPACITY_ORDERS_PER_SECOND);
+    run.runForMs(1000);
+    List<String> names = cluster.replicas.stream().map(host -> host.name).toList();
+    names.forEach(name -> run.simulation.impairLinks(name, names, 0, 8_500_000));
+    run.runForMs(2000);
+    long startNs = run.simulation.getTimeNs();
+    run.runForMs(4000);
+    long endNs = run.simulation.getTimeNs();
+    run.runForMs(1000);
+    run.setLoad(0, LoadedRun.TRADER_COUNT, ORDERS_PER_SECOND / 2);
+    assertRecovery();
+
+    long latencyNs = OrderLedger.findMaxLatencyNs(cluster.ledger.listEntries(startNs, endNs));
+    assertTrue(latencyNs <= 1000 * MILLISECOND_NS, run::describeTimeline);
+  }
+
   @Test
   void recoversFromRestartOfEveryReplica() {
     limitReplicaCpu();
