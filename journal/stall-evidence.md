@@ -14,6 +14,9 @@ the service's own included, and excused twice that share of the misses for four 
 Linux counts steal time in units of 10 ms, so a stall of 3 ms shows only sometimes, and is then placed within 30 ms. A small limit for unexplained misses therefore remains, and
 on a host with several percent of steal time, short misses are excused for much of the time. [The reference](../docs/reference/benchmark-report.md#promises-that-are-not-judged) has the rules.
 
+At first any lateness of 0.5 ms excused any refusal. A gateway thread at the peak is that late for about half of its frames, so a planted `CLOCK_OUT_OF_RANGE` for a fifth of one gateway's orders passed as explained.
+Now only `WINDOW_CLOSED` is explained by a short stall, of half of `max_window`.
+
 A participant thread serves several firms in turn, so all of its uninterrupted work counts as a stall. A slower client library would therefore be excused there, and show only in the spread's figures.
 
 **Tests on real processes** no longer require the promises that depend on speed, and `demo` does not judge them. The checker's own tests cover them with planted histories.

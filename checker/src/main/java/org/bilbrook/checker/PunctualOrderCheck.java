@@ -16,9 +16,6 @@ final class PunctualOrderCheck {
   private static final double MARKET_TOLERANCE = 0.001;
   private static final double GATEWAY_TOLERANCE = 0.05;
 
-  /** Half of the default {@code slack}, by which a frame may be late. */
-  private static final long MIN_FRAME_DELAY_NS = 500_000;
-
   /** More unexplained refusals break the promise even within one second, as in a handover. */
   private static final long MAX_EXCESS_COUNT = 10_000;
 
@@ -94,7 +91,10 @@ final class PunctualOrderCheck {
       return false;
     }
     reasons.add(reason);
-    boolean isStalled = isFrameStalled(gatewayId, trueTimeNs, outcomeTimeNs);
+    boolean isStalled =
+        RefusalReason.WINDOW_CLOSED.name().equals(reason)
+            ? isFrameStalled(gatewayId, trueTimeNs, outcomeTimeNs)
+            : capacity.hasBacklog(gatewayId, trueTimeNs, outcomeTimeNs);
     refusals.addMiss(
         trueTimeNs,
         isStalled || periods.isImpaired(Impairment.ORDER_ENTRY, trueTimeNs, outcomeTimeNs));
@@ -102,14 +102,14 @@ final class PunctualOrderCheck {
   }
 
   /**
-   * The gateway's thread must have stalled while the order's window was open. A host must have
-   * stalled then for as long as the window can wait, since the service waits for its own threads.
+   * While the order's window was open, the gateway's thread must have stalled for half as long as
+   * the window can wait, or a host for all of that, since the service waits for its own threads.
    */
   private boolean isFrameStalled(int gatewayId, long trueTimeNs, long outcomeTimeNs) {
     long maxWindowNs = run.settings().maxWindowNs();
     long closeNs = Math.min(outcomeTimeNs, trueTimeNs + maxWindowNs);
     return !capacity.isObserved(trueTimeNs)
-        || capacity.getGatewayDelayNs(gatewayId, trueTimeNs, closeNs) >= MIN_FRAME_DELAY_NS
+        || capacity.getGatewayDelayNs(gatewayId, trueTimeNs, closeNs) >= maxWindowNs / 2
         || capacity.getHostDelayNs(trueTimeNs, closeNs) >= maxWindowNs;
   }
 

@@ -115,14 +115,22 @@ class ExemptionLimitTest {
 
   /** Gateway 0's first order of each 10 ms is refused. */
   @ParameterizedTest
-  @CsvSource({"0,0,false", "1,0,true", "0,6000,true"})
-  void refusalNeedsOverlappingStallOfOwnThread(int stalledId, long offsetUs, boolean isBroken) {
+  @CsvSource({
+    "0,0,2500,WINDOW_CLOSED,false",
+    "1,0,2500,WINDOW_CLOSED,true",
+    "0,6000,2500,WINDOW_CLOSED,true",
+    "0,0,2499,WINDOW_CLOSED,true",
+    "0,0,2500,CLOCK_OUT_OF_RANGE,true"
+  })
+  void refusalNeedsOverlappingStallOfOwnThread(
+      int stalledId, long offsetUs, long delayUs, String reason, boolean isBroken) {
+    history.refusalReason = reason;
     List<Stall> stalls = new ArrayList<>();
     for (Batch batch : history.addRegularBatches(1000, 0).batches) {
       Order order = batch.orders.removeFirst();
       order.outcome = History.Outcome.REFUSED;
       long startNs = order.trueTimeNs + offsetUs * US;
-      stalls.add(new Stall(startNs, startNs + 2 * MS, 2 * MS));
+      stalls.add(new Stall(startNs, startNs + delayUs * US, delayUs * US));
     }
     addSource(new HostDelay.Source("thread", List.of(stalledId), List.of(), stalls));
 
