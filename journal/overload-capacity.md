@@ -74,5 +74,6 @@ against 1,496 ms in one before. Goodput was 96 to 105% of that measured just abo
 - Lost time that comes in long stalls is answered late, since each stall could be the last: see the first table.
 - At two thirds of lost capacity, with duty cycles of 300 ms and more, the first outcomes took 1.4 to 2.2 s in the simulation. Three of six seeds still exceeded 500 ms after 2 s.
 - A load that starts at the peak rate on cold JVMs is a surge. On 100 hosts, 270,000 orders were refused in its first second.
+- A full restart still refuses about 3 million orders at the peak rate: 3.0 million in one void run on a busy host, after 4 s without outcomes. That backlog exceeds 3 s of a cold leader's capacity.
 - For 3 s after an overload nothing is exempt, so a stall then refuses orders.
 - A surge in the second after a failover is shed only after that second.
