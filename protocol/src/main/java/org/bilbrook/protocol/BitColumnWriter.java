@@ -56,7 +56,7 @@ final class BitColumnWriter {
     for (int i = 0; i < count; i += 4) {
       int lowPair = (values[i] - min) | (values[i + 1] - min) << width;
       int highPair = (values[i + 2] - min) | (values[i + 3] - min) << width;
-      bits = putBits(bytes, i * width, bits, lowPair | (long) highPair << 2 * width, 4 * width);
+      bits = putBits(bytes, i * width, bits, lowPair | (long) highPair << (2 * width), 4 * width);
     }
   }
 

@@ -44,6 +44,7 @@ class StandbyTableTest {
   }
 
   /** Returns a connection that supports only {@code send} and {@code equals}. */
+  @SuppressWarnings("ReferenceEquality") // A proxy implements equals as identity.
   private Connection createConnection() {
     return (Connection)
         Proxy.newProxyInstance(

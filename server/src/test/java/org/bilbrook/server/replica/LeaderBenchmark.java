@@ -54,7 +54,7 @@ final class LeaderBenchmark {
       sources.getLast().openSessions();
     }
     if (SyntheticPublisher.RESULTS_PER_SECOND > 0) {
-      var unused = sequencer.compareAndSet(0, SyntheticPublisher.encodeFirms());
+      var _ = sequencer.compareAndSet(0, SyntheticPublisher.encodeFirms());
       sources.getFirst().addPublisher(new SyntheticPublisher(gatewayCount));
     }
   }
