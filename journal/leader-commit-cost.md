@@ -10,9 +10,9 @@ Real runs are shortened scenarios with `--set log.retention_bytes=1GiB --allow-o
 
 ## Where the time went
 
-Percent of the saturated sequencer thread, from one profile each. The merge became about twice as fast between the first two columns.
+Percent of the saturated sequencer thread, from one profile each. The merge was rewritten between the first two columns.
 
-| | 2,000 gateways, 1.6M/s, before (shared) | 600 gateways, 5.3M/s, without read-ahead (quiet) | The same, 5.6M/s, with it (shared) |
+| | 2,000 gateways, 1.6M/s, before (shared) | 600 gateways, 5.3M/s, without read-ahead (quiet) | 600 gateways, 5.6M/s, with it (shared) |
 |---|---|---|---|
 | Fragments and merge | 70 | 54 | 73 |
 | Reading sockets and decrypting | 7 | 19 | 0, and 28 on the reader |
@@ -44,7 +44,9 @@ from the head of its queue in one pass, and files one block for 128 added ones i
 **2. One hash: at most 6 ns, which is within the runs' spread.** The profiles put it at 2 to 4 ns. The leader also tells the release thread of a commit before it applies the outcomes, which no key depends on.
 The whole step took 55 µs a batch at the peak rate after change 1, so that is the most that this order saves.
 
-**3. Read-ahead.** In a backlog a second thread reads and decrypts the workers' connections. In the third profile it took 50 ns an order from the sequencer.
+**3. Read-ahead.** In a backlog a second thread reads and decrypts the workers' connections. In the third profile it spent 50 ns an order, and the sequencer no longer read a socket.
+That is one run on the shared machine: there are no alternating runs of this change, and no run with it under steal time. Without it, a quiet machine acknowledged 5.0 and 5.3 million orders a second
+of 7 and 10 million, and 3.4 of 4 million while real-time threads took a fifth of every CPU. Removing the call of `enableReadAhead` in `ReplicaService` gives that baseline.
 
 | Option | Verdict |
 |---|---|
@@ -91,5 +93,5 @@ gives the next write a new timestamp, and writes the inode. A `statx` for the in
 |---|---|
 | The merge's cache misses | Fragments and merge are 73% of the thread, or 130 ns an order in a real run. Everything in this file is 40 ns, so 10 million a second would be out of reach even without it |
 | The leader's link | It sends 130 bytes an order, which is 260 MB/s at the peak, and was saturated at 217 and 252 MB/s in two runs of [the full job](full-job.md), with commits of 137 and 139 ms at p50. A follower that forwards the log to the other would save 39 bytes. It would cost a hop and the choice of the faster follower, and needs a change of the protocol and its model. It is not built |
-| One disk for three replicas | Half of the commit at p50, and most of its tail |
+| One disk for three replicas | Half of the commit at p50, and most of its tail. Alone on a quiet machine, three writers of 80 KiB a millisecond took 0.45 / 0.6 ms, so the tail is not this disk's floor. We did not separate the host's stalls from those that the witness files and snapshots cause |
 | A follower that has just started | Its log accepts 128 MiB beyond its own last snapshot, so it confirms only as fast as its sequencer thread applies. In two of two runs the leader was paused 4 s after a follower's restart, and commits then stopped for 0.8 and 1.2 s. In the traced one, that follower was not ready yet, and shared four CPUs with its compilers and the warm-up. It applied under half of the peak rate |
