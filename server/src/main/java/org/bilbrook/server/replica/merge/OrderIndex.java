@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica.merge;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -23,6 +24,7 @@ final class OrderIndex {
   /** The longest run whose record offsets fit a descriptor. */
   static final int MAX_RECORDS_LENGTH = FragmentWriter.MAX_FRAGMENT_LENGTH;
 
+  private static final int ENTRIES_PER_STEP = CACHE_LINE_LENGTH / ENTRY_LENGTH;
   private static final int RECORD_OFFSET_SHIFT = 12;
   private static final int CANCEL_ONLY_BIT = 1 << 11;
   private static final VarHandle LONGS =
@@ -70,15 +72,23 @@ final class OrderIndex {
     return (descriptor & CANCEL_ONLY_BIT) != 0;
   }
 
-  /** Returns how many of the {@code count} entries at {@code offset} precede {@code limitNs}. */
+  /**
+   * Returns how many of the {@code count} entries at {@code offset} precede {@code limitNs}. It
+   * steps by cache lines, whose misses overlap, unlike those of a binary search.
+   */
   static int countTimesBelow(byte[] bytes, int offset, int count, long limitNs) {
     int index = 0;
-    for (int length = count; length > 1; length -= length >> 1) {
-      long timeNs = getTimeNs(bytes, offset + (index + (length >> 1)) * ENTRY_LENGTH);
-      // A branch on the comparison would be mispredicted half of the time.
-      index += (length >> 1) & (int) ((timeNs - limitNs) >> 63);
+    while (index + ENTRIES_PER_STEP < count
+        && getTimeNs(bytes, offset + (index + ENTRIES_PER_STEP) * ENTRY_LENGTH) < limitNs) {
+      index += ENTRIES_PER_STEP;
     }
-    return index + (int) ((getTimeNs(bytes, offset + index * ENTRY_LENGTH) - limitNs) >>> 63);
+    int belowCount = index;
+    for (int i = 0; i < ENTRIES_PER_STEP; i++) {
+      // Repeating the last entry avoids a branch, and the result's limit corrects for that.
+      int entryOffset = offset + Math.min(index + i, count - 1) * ENTRY_LENGTH;
+      belowCount += (int) ((getTimeNs(bytes, entryOffset) - limitNs) >>> 63);
+    }
+    return Math.min(count, belowCount);
   }
 
   /** Returns the total payload length of the {@code count} entries at {@code offset}, count > 0. */

@@ -124,11 +124,12 @@ final class RunSelection {
     return true;
   }
 
+  /** Counts no further than the measured load, so that a large basket costs no more than that. */
   private int countKeys(byte[] bytes, int offset, Run run, long limitNs) {
+    int maxCount = Math.min(run.queuedCount, MAX_MEASURED_LOAD * MAX_SELECTED_COUNT + 1);
     return run.queuedCount == 0
         ? 0
-        : OrderIndex.countTimesBelow(
-            bytes, offset, run.queuedCount, limitNs - shiftsNs[run.gatewayId]);
+        : OrderIndex.countTimesBelow(bytes, offset, maxCount, limitNs - shiftsNs[run.gatewayId]);
   }
 
   private void selectOrders(byte[] bytes, int offset, int index, int count) {
