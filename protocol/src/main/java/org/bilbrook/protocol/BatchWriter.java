@@ -225,17 +225,12 @@ public final class BatchWriter {
   }
 
   /**
-   * Like {@link #addRecordHeader}, for the first {@code count} elements of the arrays.
+   * Adds the first {@code count} records of a started batch, whose headers the caller has written
+   * to {@link #getSourceIndexes}, {@link #getTimeOffsetsNs} and {@link #getPayloadLengths}.
    *
-   * @param indexes results of {@link #addSource}
-   * @param offsetsNs the corrected times minus the base time
-   * @param lengthSum the sum of {@code lengths}
+   * @param lengthSum the sum of their payload lengths
    */
-  public void addRecordHeaders(
-      int[] indexes, int[] offsetsNs, int[] lengths, int count, int lengthSum) {
-    System.arraycopy(indexes, 0, sourceIndexes, addedCount, count);
-    System.arraycopy(offsetsNs, 0, timeOffsetsNs, addedCount, count);
-    System.arraycopy(lengths, 0, payloadLengths, addedCount, count);
+  public void addRecordHeaders(int count, int lengthSum) {
     payloadsLength += lengthSum;
     addedCount += count;
     if (count > 0 && addedCount == recordCount) {
@@ -263,8 +258,21 @@ public final class BatchWriter {
   }
 
   /** Returns each record's source index. That of an order is below the number of orders. */
-  int[] getSourceIndexes() {
+  public int[] getSourceIndexes() {
     return sourceIndexes;
+  }
+
+  /** Returns each record's corrected time minus the base time, until the last record is added. */
+  public int[] getTimeOffsetsNs() {
+    return timeOffsetsNs;
+  }
+
+  public int[] getPayloadLengths() {
+    return payloadLengths;
+  }
+
+  int getSourceCount() {
+    return hasFixedRecords ? recordCount : sourceCount;
   }
 
   private void resetRecords(int count) {

@@ -29,7 +29,7 @@ public final class PackedStamps {
       BatchWriter batch,
       long[] stampOffsetsNs,
       int orderCount) {
-    resetSources(orderCount);
+    resetSources(orderCount, Math.min(orderCount, batch.getSourceCount()));
     int changeCount = findChanges(batch.getSourceIndexes(), stampOffsetsNs, orderCount);
     int limit = offset + computeMinLength(orderCount);
     buffer.putBytes(offset, bitmap, 0, limit - offset);
@@ -69,7 +69,7 @@ public final class PackedStamps {
   /** Returns the offsets of the orders of {@code batch}, in an array that the next call reuses. */
   long[] readStampOffsets(DirectBuffer buffer, int offset, int limit, BatchView batch) {
     int orderCount = batch.getOrderCount();
-    resetSources(batch.getRecordCount());
+    resetSources(batch.getRecordCount(), batch.getRecordCount());
     varints.wrap(buffer, offset + computeMinLength(orderCount), limit);
     for (int i = 0; i < orderCount; i++) {
       int sourceIndex = batch.getSourceIndex(i);
@@ -86,12 +86,12 @@ public final class PackedStamps {
     return valuesNs;
   }
 
-  private void resetSources(int count) {
+  private void resetSources(int count, int sourceCount) {
     if (count > valuesNs.length) {
       valuesNs = new long[2 * count];
       lastOffsetsNs = new long[2 * count];
       bitmap = new byte[computeMinLength(2 * count)];
     }
-    Arrays.fill(lastOffsetsNs, 0, count, 0);
+    Arrays.fill(lastOffsetsNs, 0, sourceCount, 0);
   }
 }

@@ -25,17 +25,15 @@ final class BatchAssembler {
 
   private final BatchOrderer orderer = new BatchOrderer();
   private final PackedStamps stamps = new PackedStamps();
+
+  /** The keys, which {@link #assignSlots} replaces by the stamps minus the corrected times. */
   private final long[] keys = new long[PendingTimes.MAX_SELECTED_COUNT];
 
   /** For each slot: its payload's offset and length, then its stamp minus its corrected time. */
   private final long[] slots = new long[2 * PendingTimes.MAX_SELECTED_COUNT];
 
   // By batch index.
-  private final int[] sourceIndexes = new int[PendingTimes.MAX_SELECTED_COUNT];
-  private final int[] timeOffsetsNs = new int[PendingTimes.MAX_SELECTED_COUNT];
-  private final long[] stampOffsetsNs = new long[PendingTimes.MAX_SELECTED_COUNT];
   private final int[] payloadOffsets = new int[Limits.MAX_BATCH_RECORD_COUNT];
-  private final int[] payloadLengths = new int[Limits.MAX_BATCH_RECORD_COUNT];
 
   // By gateway.
   private final int[] groupCounts = new int[Limits.MAX_GATEWAY_COUNT];
@@ -118,8 +116,8 @@ final class BatchAssembler {
       int gatewayId = groupGatewayIds[i];
       groupSourceIndexes[gatewayId] = batch.addSource(gatewayId, declaredBoundsNs[gatewayId]);
     }
-    assignSlots();
-    batch.addRecordHeaders(sourceIndexes, timeOffsetsNs, payloadLengths, orderCount, byteCount);
+    assignSlots(batch);
+    batch.addRecordHeaders(orderCount, byteCount);
   }
 
   void writeMarks(BatchWriter batch, DirectBuffer records) {
@@ -132,27 +130,27 @@ final class BatchAssembler {
   }
 
   /** Sets the payload of the result at {@code batchIndex}, for {@link #copyPayloads}. */
-  void setResultPayload(int batchIndex, int payloadOffset, int payloadLength) {
+  void setResultPayload(int batchIndex, int payloadOffset) {
     payloadOffsets[batchIndex] = payloadOffset;
-    payloadLengths[batchIndex] = payloadLength;
   }
 
   /**
-   * Gathers the payloads at {@code offset}. Up to {@link #SHORT_COPY_LENGTH} bytes after the last
-   * are undefined.
+   * Gathers the payloads into {@code target}, the array of {@code batch}. Up to {@link
+   * #SHORT_COPY_LENGTH} bytes after the last are undefined.
    */
-  void copyPayloads(byte[] records, byte[] target, int offset, int recordCount) {
-    int targetOffset = offset;
+  void copyPayloads(byte[] records, byte[] target, BatchWriter batch, int recordCount) {
+    int targetOffset = batch.getFirstPayloadOffset();
     for (int first = 0; first < recordCount; first += PAYLOADS_PER_PREFETCH) {
       int end = Math.min(recordCount, first + PAYLOADS_PER_PREFETCH);
       prefetchPayloads(records, first, end);
-      targetOffset = copyPayloadRange(records, target, targetOffset, first, end);
+      targetOffset =
+          copyPayloadRange(records, target, targetOffset, batch.getPayloadLengths(), first, end);
     }
   }
 
   /** Writes each order's stamp minus its corrected time, and returns the offset after them. */
   int writeStampOffsets(MutableDirectBuffer buffer, int offset, BatchWriter batch, int count) {
-    return stamps.writeStampOffsets(buffer, offset, batch, stampOffsetsNs, count);
+    return stamps.writeStampOffsets(buffer, offset, batch, keys, count);
   }
 
   /** Lists the selected gateways, with their order counts and the largest bound of their runs. */
@@ -201,17 +199,16 @@ final class BatchAssembler {
     descriptorBits |= bits;
   }
 
-  private void assignSlots() {
+  private void assignSlots(BatchWriter batch) {
     long[] sortedKeys = keys;
     long[] slotValues = slots;
     int[] cursors = groupCursors;
     int[] penalties = penaltiesNs;
     int[] sourcesByGateway = groupSourceIndexes;
-    int[] sources = sourceIndexes;
-    int[] times = timeOffsetsNs;
+    int[] sources = batch.getSourceIndexes();
+    int[] times = batch.getTimeOffsetsNs();
     int[] offsets = payloadOffsets;
-    int[] lengths = payloadLengths;
-    long[] stampOffsets = stampOffsetsNs;
+    int[] lengths = batch.getPayloadLengths();
     for (int index = 0, count = orderCount; index < count; index++) {
       long key = sortedKeys[index];
       int gatewayId = BatchOrderer.getGatewayId(key);
@@ -221,7 +218,7 @@ final class BatchAssembler {
       times[index] = (int) BatchOrderer.getKeyOffsetNs(key) - penalties[gatewayId];
       offsets[index] = (int) (location >>> Integer.SIZE);
       lengths[index] = (int) location;
-      stampOffsets[index] = slotValues[2 * slot + 1];
+      sortedKeys[index] = slotValues[2 * slot + 1];
     }
   }
 
@@ -241,9 +238,9 @@ final class BatchAssembler {
    * A short payload is copied with a fixed length, which needs neither a call nor an unpredictable
    * branch; the next payload overwrites the excess.
    */
-  private int copyPayloadRange(byte[] records, byte[] target, int offset, int first, int end) {
+  private int copyPayloadRange(
+      byte[] records, byte[] target, int offset, int[] lengths, int first, int end) {
     int[] offsets = payloadOffsets;
-    int[] lengths = payloadLengths;
     int targetOffset = offset;
     for (int index = first; index < end; index++) {
       int sourceOffset = offsets[index];

@@ -378,8 +378,7 @@ public final class OrderMerger {
     while (!endedGatewayIds.isEmpty()) {
       batch.addSessionEnd(endedGatewayIds.pollInt());
     }
-    assembler.copyPayloads(
-        runs.getBytes(), buffer.byteArray(), batch.getFirstPayloadOffset(), recordCount);
+    assembler.copyPayloads(runs.getBytes(), buffer.byteArray(), batch, recordCount);
     return batch.getLength();
   }
 

@@ -91,7 +91,7 @@ final class PendingResults {
       int hiddenLength = labeler.getHiddenLength(index);
       int length = OrderRecord.getPayloadLength(runs.getRecords(), offset) - hiddenLength;
       assembler.setResultPayload(
-          firstBatchIndex + index, offset + OrderRecord.HEADER_LENGTH + hiddenLength, length);
+          firstBatchIndex + index, offset + OrderRecord.HEADER_LENGTH + hiddenLength);
       batch.addRecordHeader(gatewayIds[index], baseTimeNs, 0, length);
     }
   }
