@@ -39,6 +39,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [When a slot closes](window-closing.md)
 - [Where orders are sorted and where the model is applied](merge-at-leader.md)
 - [Making the leader's merge keep up](merge-layout.md)
+- [The leader's cost from a fragment to a finished batch](leader-merge-cost.md)
 - [The leader's cost from a finished batch on](leader-commit-cost.md)
 - [Bursts from `submit` and the Python client](client-bursts.md)
 - [Halting, and what a restore does to order entry](halt.md)

@@ -48,7 +48,7 @@ and its merge took 200 ns an order. Its profile was flat and made of cache misse
 usable shared cache ([checker](checker.md) has the latencies), and the orders that wait for their slot
 alone exceed a core's own.
 
-`MergeBenchmark` (in the test sources) times the merge alone at 6 million orders a second. The system
+`MergeBenchmark` ([since replaced](leader-merge-cost.md), like the sort's helper thread) timed the merge alone at 6 million orders a second. The system
 column is the highest rate acknowledged for a second under a backlog. Each is one run, the thread counts
 and other parts changed between the rows, and `perf` ran for two seconds of each.
 

@@ -14,4 +14,4 @@ copied as a whole. Single keys are merged only for a batch that no estimated spa
 
 **Cost.** Times that arrive far out of order are sorted in a temporary array.
 
-**Tests.** `PendingTimesTest` and `SortedLongQueueTest`.
+**Test.** `PendingTimesTest`. [A selection from runs](../leader-merge-cost.md) has since replaced the sorted arrays.
