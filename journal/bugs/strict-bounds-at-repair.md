@@ -13,7 +13,8 @@ so the earlier order stays within its own report. A general rule of that kind [l
 **Cost.** The frame's declared bound grows by the distance. An order that is stamped after the probe's reading, and still enters that frame, is early by that delay, which is long only if the client's thread stalls just then.
 
 **Not covered.** An order of an earlier frame whose error was left uncorrected, as on a path longer than the report, still raises the orders after the repair. It has left the ingress before the step is known.
+A model tester saw 20 inverted pairs on real processes with a path of 1 ms, and none on loopback. A step [within the jitter](signals-win-strict-races.md) lowers no stamp either.
 
 On real processes of an overloaded host, with 50 repairs in 10 s, one run inverted 7 pairs by up to 233 µs, and three others none. Those pairs were not traced.
 
-**Test.** `ClockStepTest.strictModeKeepsNarrowedReportAfterRepair`, from the client to the feed. It replaces an expected failure that gave the leader the uncorrected stamps directly.
+**Test.** `ClockStepTest.strictModeKeepsNarrowedReportAfterRepair`, from the client to the feed. An expected failure in `BurstOrderingTest` shows the uncorrected order of an earlier frame.

@@ -210,7 +210,8 @@ public final class GatewayClockEstimator {
 
   /**
    * Returns how far an order of this frame may be lowered to the stamp of a later one. That is 0,
-   * except under strict_reported_bounds at a signalled backward step that widens no report.
+   * except under strict_reported_bounds at a signalled backward step that exceeds the jitter and
+   * widens no report.
    */
   public long getRepairStepNs() {
     return repairStepNs;
@@ -438,13 +439,16 @@ public final class GatewayClockEstimator {
   private void measureRepairStep(Probe probe, boolean isFirstProbe) {
     long differenceNs = probe.getReadingNs() - probe.getMonotonicNs();
     double reportedNs = estimator.getReportedBoundNs();
+    double stepNs = (double) (previousDifferenceNs - differenceNs);
+    // Any client can signal a step, and two readings differ by up to twice the jitter's extent.
+    double noiseNs = 2 * Math.max(getExtentNs(), estimator.readings.outliers.getMaxSizeNs());
     boolean isRepair =
         !isFirstProbe
+            && stepNs > noiseNs
             && probe.getStepCount() != stepCount
             && reportedNs <= previousReportedNs
             && isPenaltyWaived();
-    double stepNs = (double) (previousDifferenceNs - differenceNs);
-    repairStepNs = isRepair ? (long) Numbers.clamp(stepNs, 0, 2 * reportedNs) : 0;
+    repairStepNs = isRepair ? (long) Math.min(stepNs, 2 * reportedNs) : 0;
     previousDifferenceNs = differenceNs;
     previousReportedNs = reportedNs;
   }

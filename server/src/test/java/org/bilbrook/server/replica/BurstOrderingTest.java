@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import org.bilbrook.server.replica.ScriptedSource.OrderId;
 import org.bilbrook.server.replica.SequencerFixture.FeedRecord;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,5 +46,21 @@ class BurstOrderingTest {
     fixture.closeAllSlots();
 
     assertEquals(700_000, fixture.readFeed().getLast().declaredBoundNs());
+  }
+
+  /** The times are uncorrected stamps and the bounds are true reports, as in strict mode. */
+  @Test
+  @ExpectedFailure("journal/bugs/strict-bounds-at-repair.md")
+  void orderAfterClockRepairPrecedesOrderThatIsLaterBeyondBothReports() {
+    // The first order is 400 us fast. The other two have exact stamps, 200 us apart.
+    source.addOrders(0, timeNs + 400_000, 500_000, 1, 8);
+    source.addOrders(0, timeNs + 40_000, 20_000, 1, 8);
+    source.addOrders(1, timeNs + 240_000, 20_000, 1, 8);
+    fixture.runMilliseconds(3);
+    fixture.closeAllSlots();
+
+    assertEquals(
+        List.of(0, 0, 1),
+        fixture.readFeed().stream().map(order -> order.id().gatewayId()).toList());
   }
 }
