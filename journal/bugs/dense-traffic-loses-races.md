@@ -1,6 +1,6 @@
 # A noisy clock with very dense traffic lost races
 
-Fixed. Found by an independent model tester. It was a cost of [the rule for bursts](../bursts.md), which 0.4.0 did not have.
+Fixed in simulation, but not confirmed on real processes. Found by an independent model tester. It was a cost of [the rule for bursts](../bursts.md), which 0.4.0 did not have.
 
 **Symptom.** The target is 8% of six-way ties. In `BurstRace`, a clock with 500 µs of jitter won 7.8% at 20,000 orders a second, and 1.3% at 40,000. On an overloaded host, one with 200 µs won 4.4% at 16,000.
 
@@ -16,6 +16,7 @@ and one with it 17% of 1,019. That run had 6 mean intervals in place of 14.
 **Cost.** More compensation raises the gain from [a pause before a race](pause-before-race.md). A new threshold offsets that: over 3 to 50 orders per deviation, the largest share fell from 69 to 61%. At 500 µs and 100,000 orders a second it rose from 56 to 61%.
 With a pause of four deviations at 40,000 orders a second, it rose from 26 to 30%.
 
-**Unexplained.** One run on an overloaded host had a median penalty of 5 ms and won 0.5%; its flags were not recorded.
+**Open.** A second model tester ran the fix on real processes, at a load average of 90 to 210 on 32 CPUs. In three runs at a nominal 40,000 orders a second, the noisy clock won 0 to 7.8% of the ties.
+In two of them it won 35 and 44% in the 3 s after its jitter had ended. Neither was traced, and no run was on a quiet host. An earlier run on an overloaded host had a median penalty of 5 ms and won 0.5%; its flags were not recorded.
 
 **Test.** `BurstRaceTest.gatewayWithVeryDenseTrafficWinsItsShare` and `gatewayWithOnOffTrafficWinsItsShare`.

@@ -11,6 +11,7 @@ In simulation the clock was then `BOUND_REFUTED` and `HIGH_DEVIATION`, and up to
 **Fix.** A signalled outlier is a step, and no sample, unless the previous probe also signalled one. At least half of the readings thus still measure the jitter, so signals cannot hide it.
 
 **Not covered.** A step in every probe cannot be told from jitter. Orders that were stamped between two steps without a probe are still refused, which flags the clock as `BOUND_BEYOND_WINDOW` for a moment.
-That was the only flag in three runs of the tester's case on an overloaded host, on 0.5 to 3.3% of the orders.
+That was the only flag in three runs of the tester's case on an overloaded host, on 0.5 to 3.3% of the orders. We blamed two steps without a probe, which was a wrong guess:
+[one step and a switch from datagrams to the stream](step-refuses-resent-orders.md) suffice, and a second tester saw no such refusal without datagrams.
 
 **Test.** `GatewayClockEstimatorTest.frequentSignalledStepsAreNoJitter`, and `signallingFrequentStepsHidesNoJitter` for the guard.

@@ -22,6 +22,8 @@ a connection reads the batch from the spool in parts of 64 KiB (`Connection.send
 | `ResultCache` | No limit but its eight slots, which keep their largest size: by reading, up to about 50 MiB a worker after batches of 2 MiB of results. Unchanged |
 | `FetchServer` | One batch beyond 256 KiB for each requesting relay, with no total. Unchanged |
 
+So `ResultCache` and `FetchServer` have no limit on their total memory. That is known only by reading: no run has exhausted a heap through them.
+
 Three growths are counted just after they happen: one read of an incomplete message, a reply's last batch beyond its reservation, and copies in the benchmark's impaired connections, which do not share.
 
 **Cost.** A connection that reads from the spool is closed if the batch is evicted first, and the client resumes from history. `spool_bytes` holds up to 88 MiB less history.

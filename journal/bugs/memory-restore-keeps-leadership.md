@@ -23,4 +23,7 @@ A witness keeps each reported commit, and each receipt that it has not seen from
 
 **What remains.** A commit cannot be checked after retention has deleted its entry, or if a node of 0.4.0 has passed it on. The fork is not located within its leadership, so `kept_sequence` is that leadership's start.
 
+**Unproven.** By a model tester's reading, `Lineage.findCommonEnd` overstates `kept_sequence` if the lost history had a later election. It compares only leaderships, so the forked one would pass for common. No run has shown this.
+That tester's runs found no loss, but several were incomplete on an overloaded host: those of receipts across elections, retention and mixed releases timed out part-way, and those of a duplicate leader and a lost model gave no verdict.
+
 **Tests.** `RollbackDetectorTest.lateWitnessRevealsLeaderThatResumedFromMemorySnapshot`, `ForkedLeadershipTest`, and `RolledBackLogTest.keptSequenceExcludesForkedLeadership`.

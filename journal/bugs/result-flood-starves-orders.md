@@ -1,6 +1,6 @@
 # A publisher's flood delayed other firms' orders without limit
 
-Found by an independent model tester of the limits, on real processes of 0.4.0. It defeats [the limit on queued results](publisher-burst.md).
+Partly fixed. Found by an independent model tester of the limits, on real processes of 0.4.0. It defeats [the limit on queued results](publisher-burst.md).
 
 **Symptom.** A publisher sends 16-byte results in 100,000 topics as fast as backpressure allows. Orders at the other ingress wait 8 to 15 s instead of about 0.3 s, and in one run 24,000 were then refused as `OVERLOADED`.
 With 16,000 topics they waited 1.4 s, and at the publisher's own ingress under 0.4 s.
@@ -29,7 +29,7 @@ On real processes, 2,000 orders a second ran beside 15 s of flood in 100,000 top
 | 16 bytes, from four publishers | 528,000 | 103 ms |
 | 1,024 bytes, from four publishers | 110,000 | **613 ms** in the first 6 s, and 207 ms afterwards. About 12 orders were refused as late |
 
-The last row misses the target of 300 ms. We did not trace it; the first use of the relay's spool and of the new code both fall in those seconds. On 4 CPUs that other jobs saturated, the longest wait was 2.3 s, and 311 ms before the flood.
+**Open.** The last row misses the target of 300 ms. We did not trace it; the first use of the relay's spool and of the new code both fall in those seconds. On 4 CPUs that other jobs saturated, the longest wait was 2.3 s, and 311 ms before the flood.
 
 **Cost.** After a pause, a publisher's window starts at 128 KiB instead of 2 MiB, and about doubles in each round trip.
 
