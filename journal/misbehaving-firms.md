@@ -51,7 +51,9 @@ With 0.5.0 on 32 vCPUs, a warm-up of 10 s and 7 measured seconds, the runs alter
 Of the slowest batches, 84, 87 and 116 waited about 5 ms for one gateway, the one that reconnects with a backlog, and at most 7 for any other in the window stage.
 
 By reading, that wait is not charged. `FrameProcessor.advanceWatermark` adds a gateway's recent transit, up to `max_window`, to the time at which it is late and to `minOpenNs`, and the frames of a backlog have a long transit.
-The rule below only withholds credit once a looping gateway is late. Ignoring its transit too was not tried; it would refuse an honest looping gateway on a long path.
+The rule below only withholds credit once a looping gateway is late. Ignoring its transit too was not built; it would refuse an honest looping gateway on a long path.
+`WindowTest.doesNotWaitForTransitOfBacklogInReconnectLoop` is an expected failure: a looping gateway's one frame, 4 ms old, raises another's worst latency from 3.3 ms to 6.1.
+With a transit of 0 for a looping gateway, as an experiment, it was 2.7 ms. That confirms the cause in simulation.
 
 ## The reconnect loop
 

@@ -14,4 +14,4 @@ Known from [the fix of the input's end](end-of-input-completes-snapshot.md).
 | Require it only while the topic has an incomplete snapshot of another session | `submit` cannot learn that, since the gateway protocol has no such query and a publisher may have no feed. It would also refuse each existing producer that starts again from its first part, as documented |
 | An optional field that marks a continuation | The producer that has this bug would not send it |
 
-**Test.** None, because that input equals the input of a shorter, whole snapshot.
+**Test.** `ResultReaderTest.doesNotMarkRestOfInterruptedSnapshotAsWhole` is an expected failure. Its input equals that of a shorter, whole snapshot, so only the first option would pass it.

@@ -10,4 +10,4 @@ In the traced run that follower was not ready yet, and shared four CPUs with its
 
 **Fix.** None was attempted. The follower would have to confirm records that have left its memory, and apply them from its disk.
 
-**Test.** None yet.
+**Test.** `OpenLogBugsTest.commitsDoNotWaitForApplicationOfRestartedFollower` is an expected failure. Computing takes no virtual time, so it stalls the follower's application: 62 of about 500 proposals commit. Without the stall it passes.

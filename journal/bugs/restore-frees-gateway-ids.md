@@ -21,4 +21,4 @@ So repeated commands assign the original ids in any order. The runbook now start
 
 **Still open.** An id passes on if no reachable node has stored its assignment, as after the loss of all hosts. Nothing else knows of it then.
 
-**Tests.** `ControlServiceTest.restoreFreesNoGatewayIdThatIngressHasSeen` and `WitnessStoreTest.gatewayOwnersOutlastRestartAndShorterRegistry`.
+**Tests.** `ControlServiceTest.restoreFreesNoGatewayIdThatIngressHasSeen` and `WitnessStoreTest.gatewayOwnersOutlastRestartAndShorterRegistry`. `restoreFreesNoGatewayIdWhileItsWitnessIsUnreachable` is an expected failure.

@@ -9,4 +9,4 @@ A clock with steps of 400 µs every 100 ms lost 3.0%. Clocks without steps had n
 
 **Fix.** None was attempted. A firm that steps its clock often can turn datagrams off.
 
-**Test.** `ResendAfterStepTest`, an expected failure with a control. One step of 5 µs and 2 ms of lost datagrams refuse 7 orders.
+**Test.** `ResendAfterStepTest`, an expected failure with a control. One step of 5 µs and 2 ms of lost datagrams refuse 7 orders. A similar case refused none without the call of `recordStep`, which confirms the cause.

@@ -2,6 +2,7 @@ package org.bilbrook.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.bilbrook.protocol.ResultBody;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,10 +33,7 @@ class ResultReaderTest {
             PART_OF_B + "}",
             "{'payload': ''}");
 
-    List<String> parts = new ArrayList<>();
-    for (var result = reader.readResult(); result != null; result = reader.readResult()) {
-      parts.add(describePart(result));
-    }
+    List<String> parts = describeParts(reader);
 
     assertEquals(List.of("first", "last", "first", "firstlast", "firstlast", "last", ""), parts);
   }
@@ -47,6 +46,24 @@ class ResultReaderTest {
     assertEquals("first", describePart(reader.readResult()));
     String message = assertThrows(IllegalArgumentException.class, reader::readResult).getMessage();
     assertTrue(message.contains("the snapshot of A is incomplete"), message);
+  }
+
+  /** Each reader is one run of {@code submit}. A refusal of the second input is correct too. */
+  @Test
+  @ExpectedFailure("journal/bugs/rest-of-snapshot-passes-for-whole.md")
+  void doesNotMarkRestOfInterruptedSnapshotAsWhole() throws IOException {
+    ResultReader interrupted = createReader(PART_OF_A + "}");
+    assertThrows(IllegalArgumentException.class, () -> describeParts(interrupted));
+    ResultReader continued = createReader(PART_OF_A + "}", PART_OF_A + ", 'snapshot_end': true}");
+
+    List<String> parts;
+    try {
+      parts = describeParts(continued);
+    } catch (IllegalArgumentException _) {
+      parts = List.of();
+    }
+
+    assertNotEquals(List.of("first", "last"), parts);
   }
 
   @Test
@@ -88,6 +105,14 @@ class ResultReaderTest {
     assertEquals(
         "line 1: \"recipient\" labels a result, and needs --publisher",
         assertThrows(IllegalArgumentException.class, () -> reader.readLine(false)).getMessage());
+  }
+
+  private static List<String> describeParts(ResultReader reader) throws IOException {
+    List<String> parts = new ArrayList<>();
+    for (var result = reader.readResult(); result != null; result = reader.readResult()) {
+      parts.add(describePart(result));
+    }
+    return parts;
   }
 
   private static String describePart(OrderReader.Line result) {

@@ -14,6 +14,7 @@ import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -246,6 +247,27 @@ class WindowTest {
 
     assertTrue(honest.maxLatencyNs < 4 * MILLISECOND_NS, "latency " + honest.maxLatencyNs);
     assertEquals(Map.of(), honest.refusals);
+  }
+
+  /** The frame has waited for 4 ms behind a backlog. The limit is that of the previous test. */
+  @Test
+  @ExpectedFailure("journal/misbehaving-firms.md")
+  void doesNotWaitForTransitOfBacklogInReconnectLoop() {
+    fixture.startTrading(1, 2000);
+    SimulatedGateway honest = fixture.gateways.getFirst();
+    for (int count = 0; count < 12; count++) {
+      // The fifth session is not looping yet, and its window lasts until the sixth logon.
+      if (count == 6) {
+        honest.maxLatencyNs = 0;
+      }
+      RawGateway looping = new RawGateway(fixture).logOn(1);
+      ByteBuffer frame = looping.createFrame();
+      fixture.runMilliseconds(4);
+      looping.sendMessage(frame);
+      fixture.runMilliseconds(200);
+    }
+
+    assertTrue(honest.maxLatencyNs < 4 * MILLISECOND_NS, "latency " + honest.maxLatencyNs);
   }
 
   @Test

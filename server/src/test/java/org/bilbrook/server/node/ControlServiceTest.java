@@ -52,6 +52,7 @@ import org.bilbrook.server.node.topology.Topology;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.bilbrook.transport.EventLoop;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Poller;
@@ -285,6 +286,22 @@ class ControlServiceTest {
 
     assertNotEquals(lost.gatewayIds(), addFirm("gamma").gatewayIds());
     assertEquals(lost.gatewayIds(), addFirm("beta").gatewayIds());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/restore-frees-gateway-ids.md")
+  void restoreFreesNoGatewayIdWhileItsWitnessIsUnreachable() throws IOException {
+    addFirm("acme");
+    ConfigurationStore.Document backup = store.document;
+    Credentials lost = addFirm("beta");
+    awaitIngressRegistry();
+    runtimes.remove(ingress);
+    ingress.close();
+
+    store.document = backup;
+    store.history = new ConfigurationStore.History(2, true);
+
+    assertNotEquals(lost.gatewayIds(), addFirm("gamma").gatewayIds());
   }
 
   @Test

@@ -169,10 +169,14 @@ final class ClusterResolver {
     if (reply.result() == null) {
       return reply.error();
     }
-    return isSameHistory(reply.result())
-        ? "not leader"
-        : "has epoch %d, but the nodes of the cluster file have %s"
-            .formatted(getEpoch(reply.result()), listedEpochs);
+    if (isSameHistory(reply.result())) {
+      return "not leader";
+    }
+    long epoch = getEpoch(reply.result());
+    return excludedEpochs.contains(epoch)
+        ? "has epoch %d, but another replica of the cluster file has a different history"
+            .formatted(epoch)
+        : "has epoch %d, but the nodes of the cluster file have %s".formatted(epoch, listedEpochs);
   }
 
   private void adoptView(MemberView newView) {

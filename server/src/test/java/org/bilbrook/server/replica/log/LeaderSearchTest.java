@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,6 +18,7 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.topology.Location;
 import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.node.topology.Topology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,32 @@ class LeaderSearchTest {
     assertThrows(IOException.class, () -> client.findLeader(Duration.ZERO));
   }
 
+  @Test
+  void namesExcludedEpochAsReasonToIgnoreLeader() throws IOException {
+    configureDrill(2, 0, -1);
+
+    AdminClient.Resolution resolution = replicas.client.resolveMembers(Duration.ofSeconds(60));
+
+    assertEquals(
+        "has epoch 2, but another replica of the cluster file has a different history",
+        resolution.reasons().get(replicas.leaderName));
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/drill-command-reaches-live-leader.md")
+  void ignoresLiveLeaderIfNoReplicaOfDrillReportsItsHealth() throws IOException {
+    configureDrill(2, 0, -1);
+    replicas.historySource =
+        name -> {
+          if (!name.equals(replicas.leaderName)) {
+            throw new IllegalStateException(name + " is unavailable");
+          }
+          return 2L;
+        };
+
+    assertNull(replicas.client.resolveMembers(Duration.ofSeconds(60)).leader());
+  }
+
   /**
    * The file is that of a drill, except for the address of the original's leader. Before their
    * first leader, the drill's replicas have no topology, and restored logs with the history -1.
@@ -76,6 +104,14 @@ class LeaderSearchTest {
   })
   void ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses(
       long leaderEpoch, long topologyVersion, long historyId, boolean isFound) throws IOException {
+    configureDrill(leaderEpoch, topologyVersion, historyId);
+
+    AdminClient.Resolution resolution = replicas.client.resolveMembers(Duration.ofSeconds(60));
+
+    assertEquals(isFound, resolution.leader() != null, resolution::toString);
+  }
+
+  private void configureDrill(long leaderEpoch, long topologyVersion, long historyId) {
     Topology listed = Topology.fromCluster(replicas.client.getFile()).withVersion(1);
     Topology original =
         listed.updateMembers(
@@ -89,9 +125,5 @@ class LeaderSearchTest {
                 ? MemberView.fromTopology(leaderEpoch, original)
                 : MemberView.fromTopology(topologyVersion, listed.withVersion(topologyVersion));
     replicas.historySource = name -> name.equals(replicas.leaderName) ? leaderEpoch : historyId;
-
-    AdminClient.Resolution resolution = replicas.client.resolveMembers(Duration.ofSeconds(60));
-
-    assertEquals(isFound, resolution.leader() != null, resolution::toString);
   }
 }
