@@ -106,12 +106,12 @@ public final class BoundWidthCheck {
     for (int gatewayId = 0; gatewayId < gateways.length; gatewayId++) {
       if (hasMostlyLooseBounds(gatewayId, selectUnstalledSeconds(gatewayId, unimpairedIndexes))) {
         violations.addViolation(
-            Violation.DECLARED_BOUND,
+            Violation.LOOSE_BOUND,
             "most orders of gateway %d, whose clock is good, have a loose bound",
             gatewayId);
       } else if (hasMostlyLooseBounds(gatewayId, allIndexes)) {
         violations.addUnjudged(
-            Violation.DECLARED_BOUND,
+            Violation.LOOSE_BOUND,
             "most orders of gateway %d have a loose bound; %s",
             gatewayId,
             capacity.describeCapacity());

@@ -157,7 +157,8 @@ public final class PromiseChecker implements RunRecorder, AutoCloseable {
     limitTimeUncertainty(
         audits.run().settings().maxWindowNs() / 2,
         Violation.LATE_ACCEPTED,
-        Violation.DECLARED_BOUND);
+        Violation.DECLARED_BOUND,
+        Violation.LOOSE_BOUND);
     limitTimeUncertainty(
         audits.run().settings().spreadTargetNs() / 2,
         Violation.EARLY_RELEASE,

@@ -31,7 +31,7 @@ enum Violation {
   UNMARKED_LATE,
   /** An order is in the feed although its window had closed. */
   LATE_ACCEPTED,
-  /** A healthy gateway's bounds are loose, or corrected times are outside their bounds. */
+  /** Corrected times are outside their declared bounds. */
   DECLARED_BOUND,
   /** A publisher's result was refused, or a record is in the wrong part of its batch. */
   RESULT,
@@ -58,7 +58,9 @@ enum Violation {
    */
   REPORTED_BOUND,
   /** A gateway wins far more or fewer races than its clock's error explains. */
-  WIN_RATIO;
+  WIN_RATIO,
+  /** Most declared bounds of a healthy gateway are wider than its probes require. */
+  LOOSE_BOUND;
 
   String getKey() {
     return name().toLowerCase(Locale.ROOT);

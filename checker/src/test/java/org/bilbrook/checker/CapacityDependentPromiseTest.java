@@ -274,7 +274,7 @@ class CapacityDependentPromiseTest {
 
     history.orders.forEach(order -> order.declaredBoundNs++);
 
-    assertBrokenUnlessHostStalls("declared_bound");
+    assertBrokenUnlessHostStalls("loose_bound");
   }
 
   @Test
@@ -289,6 +289,7 @@ class CapacityDependentPromiseTest {
         "reported_bound",
         "late_accepted",
         "declared_bound",
+        "loose_bound",
         "early_release",
         "unmarked_late",
         "spread",

@@ -223,7 +223,7 @@ class ViolationDetectionTest {
     assertEquals(Map.of(), history.findViolations());
 
     orders.get(100).declaredBoundNs = 6_000_000;
-    assertViolation("declared_bound", 1);
+    assertViolation("loose_bound", 1);
   }
 
   @Test

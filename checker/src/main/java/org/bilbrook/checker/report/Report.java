@@ -69,8 +69,7 @@ public record Report(
           "clock_flag",
           "false_flag",
           "reported_bound",
-          "declared_bound",
-          "halt",
+          "loose_bound",
           "first_delivery",
           "win_ratio");
 
