@@ -18,6 +18,9 @@ final class ReleaseSchedule {
 
   private static final double LENGTH_WEIGHT = 1.0 / 64;
 
+  /** From this batch length on, fewer batches would save under a tenth of a link's bytes. */
+  private static final int MAX_COALESCED_LENGTH = 4096;
+
   private final ReleaseSettings settings;
   private TreeTiming timing = TreeTiming.EMPTY;
   private long earliestReleaseTimeNs;
@@ -94,6 +97,11 @@ final class ReleaseSchedule {
     long byteCostNs = roundCostNs - fixedCostNs;
     long intervalNs = (long) (INTERVAL_PER_COST * (timing.keyCostNs() + fixedCostNs));
     return Math.min(intervalNs + Math.min(byteCostNs, intervalNs), settings.maxBatchIntervalNs());
+  }
+
+  /** Returns whether batches are so short that their headers are a large part of the stripes. */
+  boolean hasShortBatches() {
+    return meanBatchLength < MAX_COALESCED_LENGTH;
   }
 
   private long computeRoundCostNs(double batchLength) {
