@@ -120,3 +120,13 @@ nor congested paths between clocks. One reduced, profiled run on 100 hosts answe
 
 **Do the edges' and the leader's changes hold the rate, if the hosts are ranked under traffic?** Both followers lost a quarter of their CPU time, which a test of the CPU alone had not predicted. One reduced, profiled run on 100 hosts
 shows what is left, while there is time to change it. Three runs of `full-scale.toml` and one of `full-scale-faults.toml` then judge the final build.
+
+[The fourth and fifth tables](time-budget.md#fourth-table) and [the manual](../docs/reference/performance.md#between-machines) have the results. All clusters of these two questions took about 400 core-hours.
+
+- **The order path now holds in three runs of four,** at 99.995% or more. The other refused 0.06% as `OVERLOADED`, all within the 15 s in which ten readers were slow; that was not traced. Three runs also shed 0.1 to 1.2% of the warm-up, at the cold start.
+- **The hosts decide much.** The ranking was 8 s of 100 MB/s to and from each host, beside four busy threads. The replicas were the three of the best nine that sent most to the others. In the reduced run before, a leader that had ranked among the best still lost 19%.
+  So the difference from 0.4.0's runs is not the changes' gain alone.
+- **The promises about release were judged for the first time:** no early release, and no unmarked late batch. True time was known to 0.5 to 1.2 ms on each host. The checker adds the worst host's bound and that of market time, 1.4 ms, so its comparisons are widened by 2.3 to 2.5 ms,
+  against a target of 2. Market time is read through the admin protocol.
+- **The spread target of 20 ms is missed** for 78 to 100% of the batches. Two runs failed for it, and in the others stalls explained nearly every miss.
+- One ingress sent no fragment for 125 ms in the second run, and the leader moved its 120 gateways. Two runs flagged two and three good clocks, in a warm-up, a fault or a stall.

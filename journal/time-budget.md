@@ -1,6 +1,6 @@
 # Where the full job's time goes
 
-2 million orders a second from 600 gateways to 1,000 participants, on 91 virtual hosts of 8 cores. Traffic passes through tunnels that use the hosts' cores, and other tenants take CPU time
+2 million orders a second from 600 gateways to 1,000 participants, on 86 to 100 virtual hosts of 8 cores. Traffic passes through tunnels that use the hosts' cores, and other tenants take CPU time
 (*steal*). [The full job](full-job.md) has the layout and every run. Times are p50 / p99 in milliseconds.
 
 ## The limit
@@ -144,8 +144,42 @@ order path. 3.3% of the orders were refused. [A bug of the benchmark](bugs/summa
 - **The edges' tail is nearly gone.** Edges that lost 30 to 41% of their CPU time stayed within 50 ms of the median edge. One edge reported that it was 2.7 s late.
 - **The leader's link is the limit.** Its host lost up to 40%, and the tunnel's one thread took 81% of a core at 252 MB/s. The followers were healthy, yet a commit took 139 ms.
 
+## Fifth table
+
+Commit 02bcf5a1, with all of the leader's changes but two small ones. This is the second of [the four unreduced runs](../docs/reference/performance.md#between-machines), under the profiler, on the best 86 of 100 hosts: 72 edges with 14 participants each.
+99.995% of the orders outside the faults were acknowledged. The leader's stages are those of the last 15 s, after the failover, whose backlog is in the window's p99.
+
+| An order's true time until | p50 / p99 | Times the limit, p50 |
+|---|---|---|
+| Its acknowledgement | 52 / 153 | 3.5 |
+| 90% of the participants have it | 65 / 210 | 4.3 |
+| The last has it | 1,030 / 3,290 | 69 |
+
+| Phase | Half of the hosts | 90% | The last |
+|---|---|---|---|
+| Window | Not measured | Not measured | 12 / 294 |
+| Merge | | | 0.6 / 3.7 |
+| Commit | | | 6.8 / 58 |
+| Commit until the release time | | | 20 / 29 |
+| Release time until the delivery | 0.9 / 44 | 16 / 142 | 970 / 3,240 |
+
+| Hosts | Computing | Network | Disk | Polling | Other kernel time | Steal | Idle |
+|---|---|---|---|---|---|---|---|
+| Gateways, 5 | 11 | 15 | 0 | 22 | 1 | 1 | 51 |
+| Ingresses, 5 | 10 | 17 | 0 | 16 | 1 | 3 | 53 |
+| The first leader | 24 | 18 | 1 | 9 | 3 | 6 | 38 |
+| The other replicas, 2 | 14 | 14 | 1 | 12 | 1 | 1 | 58 |
+| The fastest 90% of the edges, 64 | 17 | 26 | 0 | 5 | 2 | 8 | 42 |
+| The other edges, 8 | 13 | 24 | 0 | 4 | 4 | 36 | 18 |
+
+**Why the last were last: slower hosts.** The four edges whose lag exceeded 100 ms at the median lost 43 to 47% of their CPU time. The other 68 had median lags of 47 to 91 ms, with up to 36%.
+
 ## What stands in the way
 
-- **The tail is slow hosts.** The last edges lose 37% of their CPU time, against 5% for the rest, and the bare prototype's last edge is as late. Their participants share the host, so that work cannot move. Only fewer participants on an edge, or dedicated hosts, help.
-- **Up to 90%, the hosts mostly wait.** The 20 ms between commit and release are the schedule's wait for slow edges, and the window waits for the longest stall among ten hosts.
-- **The leader has no slack.** One thread takes about 300 ns an order, so a third of steal time saturates it, and [it then does worse than its share](bugs/slow-leader-loses-goodput.md).
+- **Edges that lose over 40%.** An edge with 14 participants uses half of its 8 cores, and half of that is the kernel's and the tunnel's network work. No thread is saturated any more: the busiest, the tunnel's, takes 46% of a core.
+  In the first run, one host lost 54 to 74% for 20 s, and its participants fell 7 s behind. They share that host, so their work cannot move. With no edge above 26%, the fourth run had a p99 of 484 ms at the last participant.
+- **Up to 90%, the hosts mostly wait.** Of the 65 ms, 20 are the schedule's wait, which stays at its cap of one `spread_target` although it now [follows the edges' paths](edge-cost.md). That was not traced. Another 16 are the edges that miss the release time all the same,
+  and 12 are the window, which waits for the longest stall among ten hosts.
+- **The leader's link.** It sends 130 bytes an order through a tunnel with one thread. With 1 to 6% of steal time that holds; with 19% it did not, in the fourth table. A follower that forwards the log to the other [would save 39 bytes](leader-commit-cost.md#what-stands-in-the-way).
+  By counting the protocol's timers, the probes, heartbeats and lineages of 86 relays are about 20,000 of its small packets a second. They were not measured or reduced.
+- **The sequencer thread** polled for a quarter of its time at the peak rate on these hosts, so [its slack](leader-merge-cost.md#what-stands-in-the-way) is still small.
