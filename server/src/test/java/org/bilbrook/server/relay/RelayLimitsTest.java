@@ -105,6 +105,7 @@ class RelayLimitsTest {
     assertTrue(openCount <= maxOpenCount, openCount + " sessions are open");
     long heldBytes = getFirstWorker().memory.measureBytes();
     assertTrue(heldBytes <= 8 << 20, "the sessions hold " + heldBytes + " bytes");
+    assertQueuesFit();
     tree.assertPromisesHold();
     assertEquals(0, tree.participants.getFirst().countLateAfter(0));
   }
