@@ -1,0 +1,54 @@
+package org.bilbrook.server.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.bilbrook.server.setup.LocalTopology;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All replicas pause while two gateways flood. They can commit over 300,000 orders a second. */
+class StallDuringOverloadTest {
+  private static final int HEAVY_SENDER_COUNT = 2;
+  private static final long STALL_MS = 800;
+
+  @Test
+  @ExpectedFailure("journal/bugs/stall-in-overload-refuses-light-senders.md")
+  void refusesOnlyHeavySenders(@TempDir Path directory) throws IOException {
+    var run =
+        new LoadedRun(
+            ClusterTemplate.create(directory, LocalTopology.createDefault()),
+            Long.getLong("simulation.firstSeed", 0),
+            80_000);
+    SimulatedCluster cluster = run.cluster;
+    run.runForMs(2500);
+    cluster.replicas.forEach(host -> run.cpusByMachine.get(host.name).setCoreCount(0.25));
+    long startNs = run.simulation.getTimeNs();
+    run.setLoad(0, HEAVY_SENDER_COUNT, 500_000);
+    run.runForMs(1200);
+    cluster.replicas.forEach(host -> host.setPaused(true));
+    run.runForMs(STALL_MS);
+    cluster.replicas.forEach(host -> host.setPaused(false));
+    run.runForMs(1200);
+    cluster.gateways.forEach(GatewayHost::stopSubmitting);
+    run.runForMs(1000);
+
+    Map<Boolean, List<OrderLedger.Entry>> entriesByHeaviness =
+        cluster.ledger.listEntries(startNs, Long.MAX_VALUE).stream()
+            .collect(Collectors.partitioningBy(it -> it.gatewayId() < HEAVY_SENDER_COUNT));
+    var lightCounts = OrderLedger.countResults(entriesByHeaviness.get(false));
+    assertEquals(
+        Set.of(OrderLedger.ACKNOWLEDGED),
+        lightCounts.keySet(),
+        () -> "lightCounts is " + lightCounts + run.describeTimeline());
+    assertEquals(
+        Set.of(OrderLedger.ACKNOWLEDGED, "OVERLOADED"),
+        OrderLedger.countResults(entriesByHeaviness.get(true)).keySet());
+  }
+}
