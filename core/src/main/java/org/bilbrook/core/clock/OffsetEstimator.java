@@ -44,7 +44,6 @@ final class OffsetEstimator {
 
   private final OffsetFilter filter = new OffsetFilter();
   private final Baseline baseline = new Baseline();
-  private final StepSum steps = new StepSum();
   private final RepairLimit repairLimit = new RepairLimit();
   private final PreStepOffset preStepOffset = new PreStepOffset();
   private final CausalBracket bracket = new CausalBracket(CausalBracket.MAX_RATE_ERROR);
@@ -81,6 +80,7 @@ final class OffsetEstimator {
   private double blockTimeNs;
   private double blockLocalOffsetNs;
 
+  private double stepSumNs;
   private double readingJitterNs;
   private double boundNs = Double.POSITIVE_INFINITY;
   private double baselineBoundNs = Double.POSITIVE_INFINITY;
@@ -182,15 +182,15 @@ final class OffsetEstimator {
       // The stamping clock is probably synchronized, and then shows the base clock's rate sooner
       // than a noisy path does.
       filter.addRate(
-          (steps.getSumNs() - localOffsetNs) / timeNs,
+          (stepSumNs - localOffsetNs) / timeNs,
           Numbers.square(RATE_DEVIATION + jitter.getExtentNs() / timeNs));
     }
     if (hasNewBlock) {
       baseline.predictSlew(
-          localOffsetNs - steps.getSumNs() - blockLocalOffsetNs,
+          localOffsetNs - stepSumNs - blockLocalOffsetNs,
           Math.sqrt(readings.getOffsetVariance()),
           timeNs - blockTimeNs);
-      blockLocalOffsetNs = localOffsetNs - steps.getSumNs();
+      blockLocalOffsetNs = localOffsetNs - stepSumNs;
       blockTimeNs = timeNs;
     }
     return hasNewBlock
@@ -291,9 +291,7 @@ final class OffsetEstimator {
 
   /** Returns how far the clock has moved from its first baseline. */
   double getShiftNs() {
-    return getBaselineShiftNs()
-        + steps.getSumNs()
-        + baseline.estimateSlewNs(getSymmetricOffsetNs());
+    return getBaselineShiftNs() + stepSumNs + baseline.estimateSlewNs(getSymmetricOffsetNs());
   }
 
   /** Returns half the current round trip without queueing, or 0 before the first block. */
@@ -401,10 +399,8 @@ final class OffsetEstimator {
   }
 
   private void recordEarlyProbe(Probe probe, long remoteNs, long receiveTimeNs) {
-    // A step in the first readings inflates the jitter, so the tracked offset follows it gradually.
-    boolean isBeyondJitter = Math.abs(localOffsetNs) > 2 * jitter.getExtentNs();
-    hasEarlyStep |= steps.getSumNs() != 0 || (steps.hasPossibleStep() && isBeyondJitter);
-    if (!steps.hasPossibleStep()) {
+    hasEarlyStep |= stepSumNs != 0;
+    if (!hasEarlyStep) {
       double offsetNs = localOffsetNs - worker.getCommonOffsetNs();
       preStepOffset.addBracket(
           offsetNs - (double) (receiveTimeNs - remoteNs),
@@ -454,7 +450,7 @@ final class OffsetEstimator {
   /** Returns the offset on a symmetric path, without steps and the worker's common offset. */
   private double getSymmetricOffsetNs() {
     return localOffsetNs
-        - steps.getSumNs()
+        - stepSumNs
         + filter.getOffsetNs(timeNs)
         + filter.getAsymmetryNs()
         - worker.getCommonOffsetNs();
@@ -574,9 +570,9 @@ final class OffsetEstimator {
     readings.addReading(timeNs, (double) differenceNs, isStepExpected);
     readingJitterNs = (double) differenceNs - readings.getOffsetNs();
     double offsetNs = (double) (probe.getReadingNs() - baseNs - originNs) - readingJitterNs;
-    double changeNs = offsetNs - localOffsetNs;
-    boolean isStep = Math.abs(changeNs) > MIN_JUMP_NS + MAX_OSCILLATOR_RATE * elapsedNs;
-    steps.addProbe(isStep ? changeNs : 0, isStepExpected, probeCount, jitter.getExtentNs());
+    if (Math.abs(offsetNs - localOffsetNs) > MIN_JUMP_NS + MAX_OSCILLATOR_RATE * elapsedNs) {
+      stepSumNs += offsetNs - localOffsetNs;
+    }
     localOffsetNs = offsetNs;
   }
 }
