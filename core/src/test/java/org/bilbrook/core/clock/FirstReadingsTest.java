@@ -3,16 +3,20 @@ package org.bilbrook.core.clock;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps and jitter in a session's first readings, before the jitter's scale is known. */
 class FirstReadingsTest {
-  @ParameterizedTest
-  @ValueSource(doubles = {30, 50})
+  @Test
   @ExpectedFailure("journal/bugs/first-readings-count-as-step.md")
-  void jitterOfFirstReadingsIsNoShift(double jitterUs) {
+  void jitterOfFirstReadingsIsNoShift() {
+    assertNoShift(30);
+    assertNoShift(50);
+  }
+
+  private static void assertNoShift(double jitterUs) {
     int seedCount = 100;
     double squaredShiftSum = 0;
     for (int seed = 0; seed < seedCount; seed++) {
