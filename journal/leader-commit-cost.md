@@ -94,4 +94,4 @@ gives the next write a new timestamp, and writes the inode. A `statx` for the in
 | The merge's cache misses | Fragments and merge are 73% of the thread, or 130 ns an order in a real run. Everything in this file is 40 ns, so 10 million a second would be out of reach even without it |
 | The leader's link | It sends 130 bytes an order, which is 260 MB/s at the peak, and was saturated at 217 and 252 MB/s in two runs of [the full job](full-job.md), with commits of 137 and 139 ms at p50. A follower that forwards the log to the other would save 39 bytes. It would cost a hop and the choice of the faster follower, and needs a change of the protocol and its model. It is not built |
 | One disk for three replicas | Half of the commit at p50, and most of its tail. Alone on a quiet machine, three writers of 80 KiB a millisecond took 0.45 / 0.6 ms, so the tail is not this disk's floor. We did not separate the host's stalls from those that the witness files and snapshots cause |
-| A follower that has just started | Its log accepts 128 MiB beyond its own last snapshot, so it confirms only as fast as its sequencer thread applies. In two of two runs the leader was paused 4 s after a follower's restart, and commits then stopped for 0.8 and 1.2 s. In the traced one, that follower was not ready yet, and shared four CPUs with its compilers and the warm-up. It applied under half of the peak rate |
+| A follower that has just started | Its log accepts 128 MiB beyond its own last snapshot, so it confirms only as fast as its sequencer thread applies. In two of two runs the leader was paused 4 s after a follower's restart, and commits then stopped for 0.8 and 1.2 s. In the traced one, that follower was not ready yet, and shared four CPUs with its compilers and the warm-up. It applied under half of the peak rate. [Since fixed](bugs/restarted-follower-stops-commits.md) |

@@ -112,10 +112,16 @@
     <field name="term" id="1" type="int64"/>
     <field name="durablePosition" id="2" type="int64"/>
     <field name="limitPosition" id="3" type="int64" description="The follower has memory for records up to here"/>
+    <field name="snapshotNumber" id="4" type="int64" description="Absent before 0.5.0. The segment of the follower's latest stored snapshot"/>
   </sbe:message>
   <sbe:message name="InstallSnapshot" id="9">
     <field name="term" id="1" type="int64"/>
     <data name="content" id="2" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="AdoptSnapshot" id="22" description="A snapshot of records that the follower has confirmed, and keeps. Only to one that has reported snapshotNumber">
+    <field name="term" id="1" type="int64"/>
+    <field name="commitPosition" id="2" type="int64"/>
+    <data name="content" id="3" type="bytes"/>
   </sbe:message>
   <sbe:message name="TimeoutNow" id="10" description="Transfers the leadership">
     <field name="term" id="1" type="int64"/>

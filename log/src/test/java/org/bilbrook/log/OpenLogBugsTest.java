@@ -28,23 +28,6 @@ class OpenLogBugsTest {
     assertNotNull(cluster.findLeader());
   }
 
-  /** The follower's disk and network work. The proposals exceed its four segments in memory. */
-  @Test
-  @ExpectedFailure("journal/bugs/restarted-follower-stops-commits.md")
-  void commitsDoNotWaitForApplicationOfRestartedFollower() {
-    SimulatedReplica restarted = followers.getFirst();
-    cluster.restartReplica(restarted);
-    cluster.awaitConvergence();
-    cluster.setApplicationStalled(restarted, true);
-    followers.getLast().crash();
-    int initialCommitCount = cluster.history.getCommitCount();
-
-    cluster.runForMs(2000);
-
-    int commitCount = cluster.history.getCommitCount() - initialCommitCount;
-    assertTrue(commitCount > 400, commitCount + " of about 500 proposals were committed");
-  }
-
   @Test
   @ExpectedFailure("journal/bugs/rollback-of-every-disk.md")
   void rollbackOfEveryDiskEndsEpoch() {

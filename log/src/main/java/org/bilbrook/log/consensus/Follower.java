@@ -9,6 +9,7 @@ import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.log.storage.RecordView;
 import org.bilbrook.log.storage.Snapshot;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.sbe.log.AdoptSnapshotDecoder;
 import org.bilbrook.protocol.sbe.log.AppendDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeDecoder;
 import org.bilbrook.protocol.sbe.log.ProbeResult;
@@ -80,7 +81,12 @@ final class Follower {
     lastReplyNs = nowNs;
     context
         .messages()
-        .sendAppendReply(connection, state.getTerm(), confirmedPosition, announcedLimit);
+        .sendAppendReply(
+            connection,
+            state.getTerm(),
+            confirmedPosition,
+            announcedLimit,
+            tail.getSnapshot().getSegmentNumber());
     return 1;
   }
 
@@ -152,6 +158,21 @@ final class Follower {
     context.writerWakeup().run();
   }
 
+  void onAdoptSnapshot(Connection source, AdoptSnapshotDecoder message, Snapshot snapshot) {
+    if (!acceptMessage(source, message.term())) {
+      return;
+    }
+    long commitPosition = Math.min(message.commitPosition(), tail.getEndPosition());
+    if (!isMatched || commitPosition <= snapshot.getSegmentNumber() * tail.getSegmentLength()) {
+      throw new FormatException(
+          "the snapshot at segment %d is not below the commit position %d"
+              .formatted(snapshot.getSegmentNumber(), commitPosition));
+    }
+    LOGGER.info("Adopting the leader's snapshot at segment {}", snapshot.getSegmentNumber());
+    tail.advanceCommit(commitPosition);
+    delivery.adoptSnapshot(snapshot);
+  }
+
   void onAppend(Connection source, AppendDecoder append, DirectBuffer buffer, int endOffset) {
     if (!acceptMessage(source, append.term())) {
       return;
@@ -209,7 +230,7 @@ final class Follower {
     if (term >= state.getTerm()) {
       return false;
     }
-    context.messages().sendAppendReply(source, state.getTerm(), 0, 0);
+    context.messages().sendAppendReply(source, state.getTerm(), 0, 0, 0);
     return true;
   }
 

@@ -298,10 +298,11 @@ final class Leader {
     }
   }
 
-  void onAppendReply(Peer peer, AppendReplyDecoder reply) {
+  void onAppendReply(Peer peer, AppendReplyDecoder reply, long snapshotNumber) {
     context.state().observeTerm(reply.term());
     if (isActive && reply.term() == context.state().getTerm()) {
-      getReplicator(peer).onAppendReply(reply.durablePosition(), reply.limitPosition());
+      getReplicator(peer)
+          .onAppendReply(reply.durablePosition(), reply.limitPosition(), snapshotNumber);
     }
   }
 

@@ -11,6 +11,7 @@ import org.bilbrook.log.storage.ConfigurationCodec;
 import org.bilbrook.log.storage.Epoch;
 import org.bilbrook.log.storage.LogTail;
 import org.bilbrook.log.storage.LogVersion;
+import org.bilbrook.protocol.sbe.log.AdoptSnapshotEncoder;
 import org.bilbrook.protocol.sbe.log.AppendEncoder;
 import org.bilbrook.protocol.sbe.log.AppendReplyEncoder;
 import org.bilbrook.protocol.sbe.log.CancelTransferEncoder;
@@ -52,6 +53,7 @@ final class MessageWriter {
   private final AppendEncoder append = new AppendEncoder();
   private final AppendReplyEncoder appendReply = new AppendReplyEncoder();
   private final InstallSnapshotEncoder installSnapshot = new InstallSnapshotEncoder();
+  private final AdoptSnapshotEncoder adoptSnapshot = new AdoptSnapshotEncoder();
   private final TimeoutNowEncoder timeoutNow = new TimeoutNowEncoder();
   private final CancelTransferEncoder cancelTransfer = new CancelTransferEncoder();
   private final ForwardRequestEncoder forwardRequest = new ForwardRequestEncoder();
@@ -174,18 +176,25 @@ final class MessageWriter {
     sendRecords(stream, append, records);
   }
 
-  void sendAppendReply(Connection connection, long term, long durablePosition, long limit) {
+  void sendAppendReply(
+      Connection connection, long term, long durablePosition, long limit, long snapshotNumber) {
     appendReply
         .wrapAndApplyHeader(buffer, 0, header)
         .term(term)
         .durablePosition(durablePosition)
-        .limitPosition(limit);
+        .limitPosition(limit)
+        .snapshotNumber(snapshotNumber);
     sendReply(connection, appendReply);
   }
 
   void sendInstallSnapshot(StripedSender stream, long term, byte[] content) {
     installSnapshot.wrapAndApplyHeader(buffer, 0, header).term(term);
     sendWithContent(stream, installSnapshot, content);
+  }
+
+  void sendAdoptSnapshot(StripedSender stream, long term, long commitPosition, byte[] content) {
+    adoptSnapshot.wrapAndApplyHeader(buffer, 0, header).term(term).commitPosition(commitPosition);
+    sendWithContent(stream, adoptSnapshot, content);
   }
 
   void sendTimeoutNow(@Nullable StripedSender stream, long term) {

@@ -13,6 +13,7 @@ import org.bilbrook.log.storage.Fence;
 import org.bilbrook.log.storage.LogVersion;
 import org.bilbrook.log.storage.Snapshot;
 import org.bilbrook.protocol.FormatException;
+import org.bilbrook.protocol.sbe.log.AdoptSnapshotDecoder;
 import org.bilbrook.protocol.sbe.log.AppendDecoder;
 import org.bilbrook.protocol.sbe.log.AppendReplyDecoder;
 import org.bilbrook.protocol.sbe.log.CancelTransferDecoder;
@@ -78,6 +79,7 @@ final class PeerNetwork {
   private final AppendDecoder append = new AppendDecoder();
   private final AppendReplyDecoder appendReply = new AppendReplyDecoder();
   private final InstallSnapshotDecoder installSnapshot = new InstallSnapshotDecoder();
+  private final AdoptSnapshotDecoder adoptSnapshot = new AdoptSnapshotDecoder();
   private final TimeoutNowDecoder timeoutNow = new TimeoutNowDecoder();
   private final CancelTransferDecoder cancelTransfer = new CancelTransferDecoder();
   private final ForwardRequestDecoder forwardRequest = new ForwardRequestDecoder();
@@ -154,6 +156,12 @@ final class PeerNetwork {
             .getFollower()
             .onInstallSnapshot(connection, installSnapshot.term(), decodeSnapshot(content));
       }
+      case AdoptSnapshotDecoder.TEMPLATE_ID -> {
+        adoptSnapshot.wrapAndApplyHeader(buffer, offset, header);
+        byte[] content = new byte[Math.min(adoptSnapshot.contentLength(), length)];
+        adoptSnapshot.getContent(content, 0, content.length);
+        receiver.getFollower().onAdoptSnapshot(connection, adoptSnapshot, decodeSnapshot(content));
+      }
       case TimeoutNowDecoder.TEMPLATE_ID ->
           receiver
               .getElection()
@@ -195,10 +203,14 @@ final class PeerNetwork {
 
   private void dispatchReply(Peer peer, DirectBuffer buffer, int offset, int length) {
     switch (LogMessages.decodeTemplateId(header, buffer, offset, length)) {
-      case AppendReplyDecoder.TEMPLATE_ID ->
-          receiver
-              .getLeader()
-              .onAppendReply(peer, appendReply.wrapAndApplyHeader(buffer, offset, header));
+      case AppendReplyDecoder.TEMPLATE_ID -> {
+        appendReply.wrapAndApplyHeader(buffer, offset, header);
+        long snapshotNumber =
+            header.blockLength() > AppendReplyDecoder.snapshotNumberEncodingOffset()
+                ? appendReply.snapshotNumber()
+                : Replicator.UNKNOWN_SNAPSHOT_NUMBER;
+        receiver.getLeader().onAppendReply(peer, appendReply, snapshotNumber);
+      }
       case StatusReportDecoder.TEMPLATE_ID -> {
         statusReport.wrapAndApplyHeader(buffer, offset, header);
         receiver.onStatusReport(peer, statusReport.round(), decodeReport(peer, length));

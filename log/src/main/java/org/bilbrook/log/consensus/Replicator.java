@@ -8,6 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's stream of records to one follower, for one term and connection. */
 final class Replicator {
+  /** Stands for a follower that has not replied yet, or that precedes 0.5.0. */
+  static final long UNKNOWN_SNAPSHOT_NUMBER = -1;
+
+  /**
+   * A follower gets a snapshot that is this many segments ahead of its own. The rest of its tail
+   * takes the records that arrive until it has stored that snapshot.
+   */
+  private static final int MAX_SNAPSHOT_LAG = LogTail.SEGMENT_COUNT / 2;
+
   private enum Phase {
     IDLE,
     PROBING,
@@ -30,6 +39,10 @@ final class Replicator {
   private long sentPosition;
   private long limit;
   private long matchPosition;
+
+  /** The segment of the latest snapshot that the follower has reported, or has been sent since. */
+  private long snapshotNumber = UNKNOWN_SNAPSHOT_NUMBER;
+
   private boolean hasRecentCommit;
 
   /** The commit position at {@link #targetTimeNs}, which the follower is to reach next; or -1. */
@@ -79,6 +92,7 @@ final class Replicator {
   void resetStream() {
     phase = Phase.IDLE;
     matchPosition = 0;
+    snapshotNumber = UNKNOWN_SNAPSHOT_NUMBER;
     hasRecentCommit = false;
     targetPosition = -1;
     limit = 0;
@@ -139,10 +153,11 @@ final class Replicator {
     }
   }
 
-  void onAppendReply(long durablePosition, long followerLimit) {
+  void onAppendReply(long durablePosition, long followerLimit, long followerSnapshotNumber) {
     if (phase == Phase.STREAMING) {
       matchPosition = Math.max(matchPosition, durablePosition);
       limit = Math.max(limit, followerLimit);
+      snapshotNumber = Math.max(snapshotNumber, followerSnapshotNumber);
       lastReplyNs = context.clock().getNowNs();
     }
   }
@@ -188,6 +203,9 @@ final class Replicator {
       lastSendNs = nowNs;
       return 1;
     }
+    if (trySendConfirmedSnapshot(stream, term)) {
+      return 1;
+    }
     sentPosition = range.selectRecords(sentPosition, Math.max(sentPosition, endPosition), limit);
     if (range.getLength() == 0 && nowNs - lastSendNs < context.clock().getHeartbeatIntervalNs()) {
       return 0;
@@ -196,5 +214,21 @@ final class Replicator {
     context.messages().sendAppend(stream, term, commitPosition, range);
     lastSendNs = nowNs;
     return 1;
+  }
+
+  /** Only a snapshot frees the follower's tail, so its application would limit the commit rate. */
+  private boolean trySendConfirmedSnapshot(StripedSender stream, long term) {
+    long minNumber = snapshotNumber + MAX_SNAPSHOT_LAG;
+    if (snapshotNumber == UNKNOWN_SNAPSHOT_NUMBER
+        || matchPosition <= minNumber * tail.getSegmentLength()) {
+      return false;
+    }
+    Snapshot snapshot = tail.findSnapshotBefore(matchPosition);
+    if (snapshot == null || snapshot.getSegmentNumber() < minNumber) {
+      return false;
+    }
+    context.messages().sendAdoptSnapshot(stream, term, tail.getCommitPosition(), snapshot.encode());
+    snapshotNumber = snapshot.getSegmentNumber();
+    return true;
   }
 }

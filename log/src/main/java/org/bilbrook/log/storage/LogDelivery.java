@@ -54,6 +54,15 @@ public final class LogDelivery {
     tail.installSnapshot(snapshot);
   }
 
+  /**
+   * Stores a leader's snapshot of records that are committed in the tail. The delivery then skips
+   * those that it has not reached. Thread-safe, and never waits for a poll.
+   */
+  public void adoptSnapshot(Snapshot snapshot) {
+    snapshotWriter.submitSnapshot(
+        snapshot.withFirstStaleSegmentNumber(snapshot.getSegmentNumber()));
+  }
+
   /** Delivers a bounded number of events, and returns how many. */
   public int poll(LogListener listener) {
     pollCount.setOpaque(pollCount.getPlain() + 1);
@@ -66,13 +75,13 @@ public final class LogDelivery {
   private synchronized int deliverEvents(LogListener listener) {
     // Read first, so that the end of a leadership is seen before any commit of a later term.
     long commitPosition = tail.getCommitPosition();
+    Snapshot snapshot = tail.getSnapshot();
     int eventCount = 0;
     if (hasLostLeadership()) {
       announcedTerm = 0;
       listener.onLeadershipLost();
       eventCount++;
     }
-    Snapshot snapshot = tail.getSnapshot();
     if (deliveredPosition < snapshot.getEndPosition()) {
       listener.restoreSnapshot(snapshot.getState());
       deliveredSegmentNumber = snapshot.getSegmentNumber();
@@ -81,10 +90,28 @@ public final class LogDelivery {
       deliveredPosition = snapshot.getEndPosition();
       eventCount++;
     }
-    for (; deliveredPosition < commitPosition && eventCount < MAX_EVENTS_PER_POLL; eventCount++) {
-      deliverRecord(listener, tail.moveToRecordAfter(deliveredPosition, view));
+    while (deliveredPosition < commitPosition
+        && eventCount < MAX_EVENTS_PER_POLL
+        && tryDeliverNextRecord(listener)) {
+      eventCount++;
     }
     return eventCount;
+  }
+
+  /** Returns false if an adopted snapshot covers the record, which may then have left the tail. */
+  private boolean tryDeliverNextRecord(LogListener listener) {
+    Snapshot snapshot = tail.pinSnapshot();
+    try {
+      if (deliveredPosition < snapshot.getEndPosition()) {
+        return false;
+      }
+      long snapshotPosition = snapshot.getSegmentNumber() * tail.getSegmentLength();
+      deliverRecord(
+          listener, tail.moveToRecordAfter(Math.max(deliveredPosition, snapshotPosition), view));
+      return true;
+    } finally {
+      tail.unpinSnapshot();
+    }
   }
 
   private void deliverRecord(LogListener listener, RecordView record) {

@@ -46,7 +46,14 @@ public final class LogTail {
   /** The configuration records in memory, after the last earlier one. */
   private final List<LoggedConfiguration> configurations = new ArrayList<>();
 
+  /** The latest snapshots, oldest first, for followers whose logs end in earlier segments. */
+  private final List<Snapshot> recentSnapshots = new ArrayList<>();
+
   private volatile Snapshot snapshot = Snapshot.INITIAL;
+
+  /** The delivery may be reading the segments from this one on. */
+  private volatile long pinnedSegmentNumber = Long.MAX_VALUE;
+
   private volatile long baseSegmentNumber;
   private volatile long firstPosition;
   private volatile long firstBoundary;
@@ -232,15 +239,42 @@ public final class LogTail {
   synchronized void adoptSnapshot(Snapshot durableSnapshot) {
     if (durableSnapshot.getSegmentNumber() > snapshot.getSegmentNumber()) {
       snapshot = durableSnapshot;
+      recentSnapshots.add(durableSnapshot);
+      if (recentSnapshots.size() > SEGMENT_COUNT + 1) {
+        recentSnapshots.removeFirst();
+      }
     }
+  }
+
+  /** Returns the latest adopted snapshot whose segment starts below {@code boundary}, or null. */
+  public synchronized @Nullable Snapshot findSnapshotBefore(long boundary) {
+    for (int index = recentSnapshots.size() - 1; index >= 0; index--) {
+      if (recentSnapshots.get(index).getSegmentNumber() * segmentLength < boundary) {
+        return recentSnapshots.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the latest snapshot, whose successors stay in memory until {@link #unpinSnapshot}. */
+  Snapshot pinSnapshot() {
+    pinnedSegmentNumber = 0; // A release that misses this write has read no later snapshot.
+    Snapshot pinned = snapshot;
+    pinnedSegmentNumber = pinned.getSegmentNumber();
+    return pinned;
+  }
+
+  void unpinSnapshot() {
+    pinnedSegmentNumber = Long.MAX_VALUE;
   }
 
   /**
    * Frees the oldest segment once the last free one is in use and a snapshot covers it. Called on
-   * the thread that replicates, which is the only one that reads below the snapshot.
+   * the thread that replicates, which is the only one that reads below the pinned snapshot.
    */
   public void releaseSegments() {
     while (firstPosition < snapshot.getSegmentNumber() * segmentLength
+        && firstPosition / segmentLength < pinnedSegmentNumber
         && endPosition > getLimit() - segmentLength) {
       synchronized (this) {
         long nextPosition = firstPosition + segmentLength;

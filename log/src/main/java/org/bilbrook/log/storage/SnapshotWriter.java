@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stores this replica's own snapshots, off the threads that handle records. */
+/** Stores the snapshots of this replica's own records, off the threads that handle records. */
 public final class SnapshotWriter implements Agent {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
 
@@ -24,8 +24,11 @@ public final class SnapshotWriter implements Agent {
   }
 
   /** Requests that {@code snapshot} be stored, in place of any earlier one. Thread-safe. */
-  public void submitSnapshot(Snapshot snapshot) {
-    pending = snapshot;
+  public synchronized void submitSnapshot(Snapshot snapshot) {
+    Snapshot previous = pending;
+    if (previous == null || snapshot.getSegmentNumber() > previous.getSegmentNumber()) {
+      pending = snapshot;
+    }
   }
 
   /** Requests that damaged or missing snapshot files be replaced. Thread-safe. */
