@@ -111,19 +111,41 @@ class MarketEventTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/long-forward-step-holds-time.md")
   void timeEventsContinueAfterRepairOfStepThatLasted() {
-    source.reportObservedCommit(1, 0);
-    fixture.runMilliseconds(600);
-    fixture.utcOffsetNs = 3_600_000 * MILLISECOND_NS;
-    fixture.runMilliseconds(31_000);
-
-    fixture.utcOffsetNs = 0;
-    fixture.runMilliseconds(2000);
+    repairStepThatLasted();
     int entryCount = readEntries().size();
     fixture.runMilliseconds(1600);
 
     assertTrue(readEntries().size() >= entryCount + 3, "no entry with a time event");
+    checkTimeEvents();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/long-forward-step-holds-time.md")
+  void logsUtcAfterRepairOfStepThatLasted() {
+    repairStepThatLasted();
+    fixture.runMilliseconds(1600);
+
+    assertEquals(0, readEntries().getLast().getUtcOffsetNs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeEventsContinueAfterBackwardStep(boolean isLeaderReplaced) {
+    startTrading();
+    tradeForMs(1000);
+    fixture.utcOffsetNs = -60_000 * MILLISECOND_NS;
+    if (isLeaderReplaced) {
+      fixture.replaceLeader(true);
+      fixture.awaitResumption();
+      source.reportObservedCommit(1, 0);
+    }
+    tradeForMs(100);
+    int eventCount = checkTimeEvents();
+
+    tradeForMs(2000);
+
+    assertEquals(eventCount + 4, checkTimeEvents());
   }
 
   @Test
@@ -218,6 +240,15 @@ class MarketEventTest {
       }
     }
     return eventCount;
+  }
+
+  private void repairStepThatLasted() {
+    source.reportObservedCommit(1, 0);
+    fixture.runMilliseconds(600);
+    fixture.utcOffsetNs = 3_600_000 * MILLISECOND_NS;
+    fixture.runMilliseconds(31_000);
+    fixture.utcOffsetNs = 0;
+    fixture.runMilliseconds(2000);
   }
 
   private List<String> listChanges() {

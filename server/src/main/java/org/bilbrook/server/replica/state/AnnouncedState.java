@@ -38,6 +38,7 @@ public final class AnnouncedState {
   private FirmRegistry registry = FirmRegistry.NOT_LOADED;
   private TradingDecision decision = TradingDecision.NONE;
   private boolean isRegistryAnnounced;
+  private long utcIntervalIndex = Long.MAX_VALUE;
 
   /** Returns the state that a leader advances with its proposals. */
   public AnnouncedState copyState() {
@@ -81,8 +82,7 @@ public final class AnnouncedState {
     int limit = writeEvents(buffer, 0, timeNs, queuedEvents);
     queuedEvents.clear();
     // A halted log stays unchanged, so that its backup has everything that participants have.
-    if (!isHaltedNow
-        && Math.floorDiv(timeNs, TIME_INTERVAL_NS) != Math.floorDiv(lastTimeNs, TIME_INTERVAL_NS)) {
+    if (pollTimeEvent(utcNs, timeNs) && !isHaltedNow) {
       limit = writeEvent(buffer, limit, new MarketEvent(Kind.TIME, timeNs, 0, false));
     }
     if (isHaltedNow != isHalted) {
@@ -121,6 +121,17 @@ public final class AnnouncedState {
 
   List<MarketEvent> getQueuedEvents() {
     return queuedEvents;
+  }
+
+  /**
+   * Returns whether a {@code time} event with {@code timeNs} is due. While {@code utcNs} is behind
+   * the last one, each of its intervals repeats that event.
+   */
+  private boolean pollTimeEvent(long utcNs, long timeNs) {
+    long previousIndex = utcIntervalIndex;
+    utcIntervalIndex = Math.floorDiv(utcNs, TIME_INTERVAL_NS);
+    return utcIntervalIndex > previousIndex
+        || Math.floorDiv(timeNs, TIME_INTERVAL_NS) != Math.floorDiv(lastTimeNs, TIME_INTERVAL_NS);
   }
 
   private void applyEvent(MarketEvent event) {
