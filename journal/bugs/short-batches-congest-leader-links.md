@@ -9,9 +9,13 @@ The batch interval followed the edges' sending costs, and ignored the leader's o
 
 Two guesses were wrong. The seed also fails with the earlier estimate of the edges' delays. And no hold-down kept the leader: it was never slow.
 
-**Fix.** While every root relay has a full stripe socket and batches average under 4 KiB, the sequencer waits with the next batch, for at most `max_batch_interval`.
-It proposes again as soon as the sockets of one relay have taken their stripes.
+**A first fix, removed.** Commit dd7a0834 waited with the next batch while every root relay had a full stripe socket. That passed the simulation, whose buffers were small. A model tester then limited the stripe ports of real processes to 70% of their traffic for 24 s.
+The kernel's send queues grew to 195 to 434 kB, batches were combined in only 10 of 398 samples, and 99 to 100% of the deliveries were late.
 
-**Cost.** None while a socket has room, or with longer batches. Not benchmarked. Links that cannot carry the orders themselves are not helped.
+**Fix.** While batches average under 4 KiB, the batch interval is at least half of the delay that the edges report for ciphertexts. A queue thus lengthens the interval until the link carries the batches, whatever buffer holds it.
+In one run of the tester's script, the send queues stayed under 18 kB. That host was busy: 64 to 77% of the deliveries were late, against 25 and 44% without the limit.
 
-**Test.** `CongestedLeaderLinksTest` failed before, with the stripes 386 ms late.
+**Cost.** In a quiet market whose edges are d away, an order waits up to d/2 for its batch. Links that cannot carry the orders themselves are not helped.
+With 500 kB/s instead of the test's 700, two of ten simulated periods had no timely delivery; before, all ten had none.
+
+**Test.** Both cases of `CongestedLeaderLinksTest` failed first. `deliversOnTimeBeforeSocketBuffersAreFull` also fails with the first fix.

@@ -20,14 +20,35 @@ class CongestedLeaderLinksTest {
   /** A connection carries this many bytes for each {@link #LINK_DELAY_NS}. */
   private static final int SOCKET_BUFFER_LENGTH = 512;
 
+  /** A little less than a leader sends to the relays without a fault. */
+  private static final long LINK_BYTES_PER_SECOND = 700_000;
+
   @Test
   void deliversOnTimeInFewerBatches(@TempDir Path directory) throws IOException {
     var run = new ScriptedRun(directory);
-    long term = run.getTerm();
-    List<String> relayNames =
-        run.cluster.config.getNodes(NodeRole.RELAY).stream().map(NodeConfig::name).toList();
     run.simulation.setSocketBufferLength(SOCKET_BUFFER_LENGTH);
-    run.simulation.impairLinks(run.findLeader().name, relayNames, LINK_DELAY_NS, Long.MAX_VALUE);
+    run.simulation.impairLinks(
+        run.findLeader().name, listRelayNames(run), LINK_DELAY_NS, Long.MAX_VALUE);
+
+    assertTimelyDeliveries(run);
+  }
+
+  @Test
+  void deliversOnTimeBeforeSocketBuffersAreFull(@TempDir Path directory) throws IOException {
+    var run = new ScriptedRun(directory);
+    for (ReplicaHost replica : run.cluster.replicas) {
+      run.simulation.impairLinks(replica.name, listRelayNames(run), 0, LINK_BYTES_PER_SECOND);
+    }
+
+    assertTimelyDeliveries(run);
+  }
+
+  private static List<String> listRelayNames(ScriptedRun run) {
+    return run.cluster.config.getNodes(NodeRole.RELAY).stream().map(NodeConfig::name).toList();
+  }
+
+  private static void assertTimelyDeliveries(ScriptedRun run) throws IOException {
+    long term = run.getTerm();
     run.runForMs(1000);
 
     for (int period = 0; period < 10; period++) {

@@ -137,21 +137,6 @@ public final class ChildRelays {
     return balance > 0;
   }
 
-  /** Returns whether there are subscribed children, and each has a full stripe socket. */
-  public boolean isEveryChildCongested() {
-    boolean hasSubscriber = false;
-    for (int index = 0; index < children.size(); index++) {
-      Child child = children.get(index);
-      if (!child.subscribers.isEmpty()) {
-        if (!child.hasFullSocket()) {
-          return false;
-        }
-        hasSubscriber = true;
-      }
-    }
-    return hasSubscriber;
-  }
-
   /** Returns the first batch whose stripes any child still needs. */
   public long getFirstNeededBatchNumber() {
     return children.stream()
@@ -237,15 +222,6 @@ public final class ChildRelays {
         }
         default -> sendTicket(codec.wrapDecoder(new StripeRequestDecoder()).stripeIndex());
       }
-    }
-
-    boolean hasFullSocket() {
-      for (int index = 0; index < subscribers.size(); index++) {
-        if (subscribers.get(index).isSocketFull()) {
-          return true;
-        }
-      }
-      return false;
     }
 
     void closeIfIdle(long nowNs) {

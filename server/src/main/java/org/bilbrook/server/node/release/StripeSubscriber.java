@@ -33,11 +33,6 @@ final class StripeSubscriber {
     return !backlog.isEmpty();
   }
 
-  /** Returns whether the socket has refused any bytes that are still to be sent. */
-  boolean isSocketFull() {
-    return hasBacklog() || connection.getQueuedBytes() > 0;
-  }
-
   /** Drops what the child no longer needs, writes for one turn, and returns the bytes written. */
   int sendBacklog(StripeRing ring, long firstNeededBatchNumber) {
     // The newest message is always sent, since the child's position may be of an earlier epoch.

@@ -216,7 +216,7 @@ public final class QueuedBatchDistributor implements BatchDistributor {
 
   @Override
   public long getMinBatchIntervalNs() {
-    return coordinator.getMinBatchIntervalNs();
+    return coordinator.getStatus().minBatchIntervalNs();
   }
 
   /** Passes the relays' observed commit to the log. */

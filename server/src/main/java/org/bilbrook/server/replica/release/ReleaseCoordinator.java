@@ -75,7 +75,6 @@ final class ReleaseCoordinator {
   private long heartbeatIndex;
   private long nextTimerTimeNs;
   private volatile long releasedBatchNumber;
-  private volatile boolean isCoalescing;
   private volatile ObservedCommit observedCommit = new ObservedCommit(0, 0);
   private volatile List<NodeReport> edgeReports = List.of();
   private volatile ReleaseStatus status = ReleaseStatus.INITIAL;
@@ -173,7 +172,6 @@ final class ReleaseCoordinator {
       startHoldOff();
     }
     int workCount = advanceReleasePosition() + children.sendBacklogs();
-    updateCoalescing();
     long nowNs = node.getMonotonicTimeNs();
     if (nowNs - nextTimerTimeNs >= 0) {
       nextTimerTimeNs = nowNs + ChildRelays.HEARTBEAT_INTERVAL_NS;
@@ -200,11 +198,6 @@ final class ReleaseCoordinator {
     return status;
   }
 
-  /** Returns the shortest batch interval that the edges and the links sustain. Thread-safe. */
-  long getMinBatchIntervalNs() {
-    return isCoalescing ? node.settings().maxBatchIntervalNs() : status.minBatchIntervalNs();
-  }
-
   /** Thread-safe. */
   List<NodeReport> getEdgeReports() {
     return edgeReports;
@@ -218,18 +211,6 @@ final class ReleaseCoordinator {
   /** See {@link ChildRelays#hasSubscriber}. */
   boolean hasSubscriber(String relayName) {
     return children.hasSubscriber(relayName);
-  }
-
-  /**
-   * While no root relay's socket takes more stripes, another short batch would only wait behind
-   * them. Its orders wait in the sequencer instead, where they share one batch's headers.
-   */
-  private void updateCoalescing() {
-    boolean shouldCoalesce = schedule.hasShortBatches() && children.isEveryChildCongested();
-    // The sequencer reads the field in every cycle, so an unchanged value is not written.
-    if (shouldCoalesce != isCoalescing) {
-      isCoalescing = shouldCoalesce;
-    }
   }
 
   private void runTimers(long nowNs) {

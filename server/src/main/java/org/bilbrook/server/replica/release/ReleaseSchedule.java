@@ -21,6 +21,9 @@ final class ReleaseSchedule {
   /** From this batch length on, fewer batches would save under a tenth of a link's bytes. */
   private static final int MAX_COALESCED_LENGTH = 4096;
 
+  /** The number of such short batches that may be on their way to the edges. */
+  private static final int MAX_IN_FLIGHT_COUNT = 2;
+
   private final ReleaseSettings settings;
   private TreeTiming timing = TreeTiming.EMPTY;
   private long earliestReleaseTimeNs;
@@ -96,12 +99,17 @@ final class ReleaseSchedule {
     long fixedCostNs = Math.min(roundCostNs, timing.roundCostNs());
     long byteCostNs = roundCostNs - fixedCostNs;
     long intervalNs = (long) (INTERVAL_PER_COST * (timing.keyCostNs() + fixedCostNs));
-    return Math.min(intervalNs + Math.min(byteCostNs, intervalNs), settings.maxBatchIntervalNs());
+    return Math.min(
+        Math.max(intervalNs + Math.min(byteCostNs, intervalNs), computeLinkIntervalNs()),
+        settings.maxBatchIntervalNs());
   }
 
-  /** Returns whether batches are so short that their headers are a large part of the stripes. */
-  boolean hasShortBatches() {
-    return meanBatchLength < MAX_COALESCED_LENGTH;
+  /**
+   * Short batches are mostly headers, so fewer of them relieve a link on which the stripes queue.
+   * The edges' delay shows such a queue long before the kernel's socket buffer is full.
+   */
+  private long computeLinkIntervalNs() {
+    return meanBatchLength < MAX_COALESCED_LENGTH ? timing.dataDelayNs() / MAX_IN_FLIGHT_COUNT : 0;
   }
 
   private long computeRoundCostNs(double batchLength) {
