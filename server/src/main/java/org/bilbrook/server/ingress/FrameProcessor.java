@@ -226,6 +226,15 @@ final class FrameProcessor {
     SessionPace pace = session.pace;
     long steadyAgeNs = pace.watermarkAgeNs.addValue(marketTimeNs - watermarkNs);
     pace.transitNs = Math.min(maxWindowNs, Math.max(steadyAgeNs, delayNs + uncertaintyNs));
+    if (!session.hasWatermark) {
+      pace.firstWatermarkArrivalNs = marketTimeNs;
+    }
+    if (marketTimeNs < session.window.creditStartNs
+        && marketTimeNs - pace.firstWatermarkArrivalNs < pace.transitNs) {
+      // A looping gateway's first watermarks may have waited behind its backlog. That delay is a
+      // path's only once it has lasted for as long. See journal/misbehaving-firms.md.
+      pace.transitNs = 0;
+    }
     pace.watermarkNs = watermarkNs - WATERMARK_MARGIN_NS;
     pace.watermarkMonotonicNs = session.lastProbeMonotonicNs;
     session.window.advanceWatermark(

@@ -13,6 +13,9 @@ final class SessionPace {
   /** The learned uplink delay plus the clock's uncertainty: the age of a watermark on arrival. */
   long transitNs;
 
+  /** The market time at which the first watermark arrived. */
+  long firstWatermarkArrivalNs;
+
   /** The latest watermark that slots wait for, or 0. */
   long watermarkNs;
 

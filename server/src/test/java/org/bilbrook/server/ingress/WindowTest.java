@@ -14,7 +14,6 @@ import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -251,7 +250,6 @@ class WindowTest {
 
   /** The frame has waited for 4 ms behind a backlog. The limit is that of the previous test. */
   @Test
-  @ExpectedFailure("journal/misbehaving-firms.md")
   void doesNotWaitForTransitOfBacklogInReconnectLoop() {
     fixture.startTrading(1, 2000);
     SimulatedGateway honest = fixture.gateways.getFirst();
@@ -268,6 +266,24 @@ class WindowTest {
     }
 
     assertTrue(honest.maxLatencyNs < 4 * MILLISECOND_NS, "latency " + honest.maxLatencyNs);
+  }
+
+  @Test
+  void waitsForLongPathOfGatewayInReconnectLoop() {
+    fixture.simulation.setDelay("gateway1", "ingress0", 3 * MILLISECOND_NS, 0);
+    fixture.simulation.setDelay("ingress0", "gateway1", 3 * MILLISECOND_NS, 0);
+    fixture.startTrading(2, 2000);
+    SimulatedGateway distant = fixture.gateways.getLast();
+    for (int count = 0; count < 7; count++) {
+      fixture.simulation.resetConnections("gateway1");
+      fixture.runMilliseconds(1);
+      fixture.runUntil(distant::isLoggedOn);
+      fixture.runMilliseconds(10);
+      long firstSequence = distant.client.getNextGatewaySequence();
+      fixture.runMilliseconds(600);
+
+      assertTrue(distant.refusals.keySet().stream().allMatch(it -> it < firstSequence));
+    }
   }
 
   @Test
