@@ -48,6 +48,6 @@ Firms gain nothing new, because each of these signs needs all of a worker's firm
 A reset of all connections 3 s later then refused about 700 orders. A disconnected window now starts no hold [while most firms are only late](late-firms-suppress-hold.md); their own windows start it if the stall lasts.
 The disconnected gateway then gets no handover. `logoffDuringSharedStallKeepsHoldForLaterReset` failed first.
 
-**Not covered.** [Resets that only the gateways see](reset-seen-only-by-gateways.md).
+[Resets that only the gateways see](reset-seen-only-by-gateways.md) needed a further fix.
 
 **Test.** `LostGatewayPathTest`, and `CpuShortageTest.reconnectionOfEveryClientClosesNoWindow`, which was expected to fail.

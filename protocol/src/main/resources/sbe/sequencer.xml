@@ -51,6 +51,7 @@
     <field name="closedThroughNs" id="2" type="int64" description="No later fragment has an order whose time is below it, except those resent in a handover"/>
     <field name="closeTimeNs" id="3" type="int64" description="The market time at which the source closed through closedThroughNs. Only for diagnosis"/>
     <field name="lastGatewayId" id="4" type="int32" description="The gateway for which it waited last, or -1 if for none, or if its own thread stalled. Only for diagnosis"/>
+    <field name="isLosingGateways" id="5" type="Flag" description="The source hears none of its gateways, and reports isCutOff if that lasts. The block of 0.4.0 ends before it"/>
   </sbe:message>
   <sbe:message name="LogonRequest" id="4" description="Repeated after each SourceAccepted until LogonAccepted or SessionClosed answers it">
     <field name="gatewayId" id="1" type="uint16"/>

@@ -3,6 +3,7 @@ package org.bilbrook.protocol;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.FragmentEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.RunHeaderEncoder;
@@ -34,6 +35,7 @@ public final class FragmentWriter {
   private int limit;
   private long closeTimeNs;
   private int lastGatewayId = NO_GATEWAY_ID;
+  private boolean isLosingGateways;
 
   /** Starts an empty fragment at {@code offset}. */
   public FragmentWriter startFragment(MutableDirectBuffer buffer, int offset) {
@@ -140,6 +142,11 @@ public final class FragmentWriter {
     lastGatewayId = newLastGatewayId;
   }
 
+  /** Sets {@code isLosingGateways} of this fragment and the following ones. */
+  public void setLosingGateways(boolean value) {
+    isLosingGateways = value;
+  }
+
   /** Writes the fragment's header and returns the fragment's length. */
   public int finishFragment(long fragmentNumber, long closedThroughNs) {
     fragment
@@ -147,7 +154,8 @@ public final class FragmentWriter {
         .fragmentNumber(fragmentNumber)
         .closedThroughNs(closedThroughNs)
         .closeTimeNs(closeTimeNs)
-        .lastGatewayId(lastGatewayId);
+        .lastGatewayId(lastGatewayId)
+        .isLosingGateways(isLosingGateways ? Flag.YES : Flag.NO);
     return getLength();
   }
 

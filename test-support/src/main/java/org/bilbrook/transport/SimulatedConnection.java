@@ -101,6 +101,14 @@ final class SimulatedConnection extends FramedConnection implements DatagramSend
     }
   }
 
+  void resetLocallyIfPeerMatches(String hostPattern) {
+    if (peer != null && Simulation.matchesHost(hostPattern, peer.network.getHost())) {
+      // Without a peer, the closure sends no end of stream.
+      peer = null;
+      close("Connection reset");
+    }
+  }
+
   @Override
   public boolean isHandshaking() {
     return peer == null && handshakeState != HandshakeState.NOT_STARTED;

@@ -222,6 +222,11 @@ public final class SimulatedNetwork implements Network {
     connections.forEach(connection -> connection.resetIfPeerMatches(peerHostPattern));
   }
 
+  /** Resets this end of the connections to matching hosts. The other end sees only silence. */
+  public void resetConnectionsLocally(String peerHostPattern) {
+    connections.forEach(connection -> connection.resetLocallyIfPeerMatches(peerHostPattern));
+  }
+
   int runDutyCycle() throws Exception {
     if (isPaused || isClosed || !cpuAccount.canRun()) {
       return 0;

@@ -88,6 +88,11 @@ final class FragmentQueue implements Backlog {
     writer.setClosure(closeTimeNs, lastGatewayId);
   }
 
+  /** See {@link SlotCloser#isLosingGateways}. */
+  void setLosingGateways(boolean value) {
+    writer.setLosingGateways(value);
+  }
+
   /** Adds a summary to the open fragment, where it replaces an earlier one of its gateway. */
   void addClockSummary(ClockSummary summary) {
     openSummariesByGateway.put(summary.gatewayId(), summary);

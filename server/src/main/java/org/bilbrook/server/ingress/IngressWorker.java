@@ -241,6 +241,7 @@ public final class IngressWorker implements Agent {
     if (hasClosed) {
       fragments.recordClosure(marketTimeNs, closer.getLastGatewayId());
     }
+    fragments.setLosingGateways(closer.isLosingGateways());
     Connection connection = leader.getConnection();
     if (nowNs - fragmentDueNs >= 0 || (hasClosed && connection != null)) {
       fragmentDueNs = nowNs + MAX_FRAGMENT_INTERVAL_NS;

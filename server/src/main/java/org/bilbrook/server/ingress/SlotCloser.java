@@ -66,6 +66,7 @@ final class SlotCloser {
   private long cutOffEndNs;
   private long nextCutOffNs;
   private boolean isCutOff;
+  private boolean isLosingGateways;
   private long peakFirmCount;
   private long peakEndNs;
   private long sharedLatenessNs;
@@ -107,6 +108,14 @@ final class SlotCloser {
   }
 
   /**
+   * Returns whether the worker is cut off, or will be if no gateway sends again. The leader then
+   * defers the logons of its gateways, which may have seen a reset that this worker has not.
+   */
+  boolean isLosingGateways() {
+    return isLosingGateways;
+  }
+
+  /**
    * Returns the start of a stall of this worker that can have caused a reconnection at {@code
    * logonTimeNs}, or {@link Long#MAX_VALUE}.
    */
@@ -145,11 +154,7 @@ final class SlotCloser {
    * @return a time through which no slot closes while the window is awaited, or 0 if it is removed
    */
   long disconnectWindow(GatewayWindow window, long sessionId) {
-    boolean canHold =
-        isCutOff
-            || (previousDrainTimeNs >= nextCutOffNs
-                && countFirms(windows) >= MIN_CONGESTED_FIRM_COUNT);
-    if (!window.isAwaited || !canHold) {
+    if (!window.isAwaited || !(isCutOff || isHoldAvailable(previousDrainTimeNs))) {
       removeWindow(window);
       return 0;
     }
@@ -177,6 +182,8 @@ final class SlotCloser {
     long closableThroughNs = nowNs;
     int reachableCount = 0;
     int missingReplyCount = 0;
+    long firstDueNs = Long.MAX_VALUE;
+    long lastReachableWatermarkNs = 0;
     int previousHoldingGatewayId = holdingGatewayId;
     holdingGatewayId = FragmentWriter.NO_GATEWAY_ID;
     maxScanGapNs = Math.max(maxScanGapNs, nowNs - previousScanTimeNs);
@@ -200,6 +207,7 @@ final class SlotCloser {
         window.isAwaited = drainTimeNs >= window.creditStartNs;
         if (window.isAwaited) {
           lateWindows.add(window);
+          firstDueNs = Math.min(firstDueNs, window.dueNs);
         }
         continue;
       }
@@ -207,6 +215,7 @@ final class SlotCloser {
         missingReplyCount++;
       } else if (!window.isDisconnected()) {
         reachableCount++;
+        lastReachableWatermarkNs = Math.max(lastReachableWatermarkNs, window.watermarkNs);
       }
       if (window.allowanceNs == 0 || isInGrace) {
         closableThroughNs = limitClosure(closableThroughNs, window, window.watermarkNs);
@@ -217,7 +226,10 @@ final class SlotCloser {
       }
     }
     isCutOff &= lateWindows.size() + missingReplyCount > 0 && nowNs < cutOffEndNs;
+    isLosingGateways = isCutOff;
     if (!lateWindows.isEmpty()) {
+      // A gateway on demand is late only after a whole heartbeat interval.
+      isLosingGateways |= lastReachableWatermarkNs < firstDueNs && isHoldAvailable(drainTimeNs);
       closableThroughNs = chargeLateWindows(closableThroughNs, drainTimeNs, reachableCount == 0);
       lateWindows.clear();
     }
@@ -275,10 +287,7 @@ final class SlotCloser {
     if (lateFirmCount >= MIN_CONGESTED_FIRM_COUNT) {
       sharedLatenessNs += drainTimeNs - previousDrainTimeNs;
     }
-    boolean canStartHold =
-        areAllLost
-            && drainTimeNs >= nextCutOffNs
-            && countFirms(windows) >= MIN_CONGESTED_FIRM_COUNT;
+    boolean canStartHold = areAllLost && isHoldAvailable(drainTimeNs);
     boolean isSharedStall = canStartHold && isSharedStall(lateFirmCount);
     long closableThroughNs = punctualThroughNs;
     for (int index = 0; index < lateWindows.size(); index++) {
@@ -309,6 +318,10 @@ final class SlotCloser {
       }
     }
     return closableThroughNs;
+  }
+
+  private boolean isHoldAvailable(long drainTimeNs) {
+    return drainTimeNs >= nextCutOffNs && countFirms(windows) >= MIN_CONGESTED_FIRM_COUNT;
   }
 
   /**

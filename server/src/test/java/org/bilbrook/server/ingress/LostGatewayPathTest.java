@@ -51,6 +51,46 @@ class LostGatewayPathTest {
     assertNoRefusal(peerHost.equals("*") ? 200 : 40);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ingress0, 0", "ingress0, 400", "*, 0", "*, 400"})
+  void refusesNothingWhenOnlyGatewaysSeeTheResets(String peerHost, long gapUs) {
+    for (int index = 0; index < GATEWAY_COUNT; index++) {
+      fixture.gateways.get(2 * index).network.resetConnectionsLocally(peerHost);
+      fixture.simulation.runFor(gapUs * 1000);
+    }
+    fixture.runMilliseconds(500);
+
+    assertNoRefusal(200);
+  }
+
+  /** Most of these gateways send on demand, so they are late only after up to 20 ms. */
+  @Test
+  void refusesNothingWhenOnlyLightGatewaysSeeTheResets() {
+    var market = new OrderEntryFixture(1, 2, OrderEntryFixture.createSettings(1600, 1 << 24));
+    market.startTrading(60, 50);
+    market.runMilliseconds(3000);
+
+    market.gateways.forEach(gateway -> gateway.network.resetConnectionsLocally("ingress0"));
+    market.runMilliseconds(500);
+
+    market.drainAndVerify();
+    assertEquals(0, market.countRefusals());
+  }
+
+  /** No handover follows, so a deferred logon would only add refusals. */
+  @Test
+  void defersNoLogonWhileOneGatewayKeepsItsConnection() {
+    for (int index = 1; index < GATEWAY_COUNT; index++) {
+      fixture.gateways.get(2 * index).network.resetConnectionsLocally("ingress0");
+    }
+    fixture.runMilliseconds(15);
+
+    assertTrue(fixture.gateways.stream().allMatch(SimulatedGateway::isLoggedOn));
+    fixture.runMilliseconds(500);
+    // The five silent firms are awaited for max_shared_stall.
+    assertOthersWaitedAtMost(130);
+  }
+
   @Test
   void logoffDuringSharedStallKeepsHoldForLaterReset() {
     setGatewaysPaused(1, GATEWAY_COUNT, true);

@@ -229,10 +229,12 @@ final class LogonProcessor {
 
   /**
    * A source whose connections have all been reset reports that only after the first logons. Such a
-   * logon waits until the source has either reported it or closed the gateway's slot.
+   * logon waits until the source has either reported it or closed the gateway's slot. If the source
+   * has not seen the resets, the logon waits for as long as the source hears no gateway.
    */
   private boolean isCutOffUnknown(LogonRequest request, Source previousSource) {
-    return streams.isAwaitedAfterDisconnect(request.gatewayId(), previousSource)
+    return (streams.isAwaitedAfterDisconnect(request.gatewayId(), previousSource)
+            || (previousSource.isLosingGateways && !request.isPublisher()))
         && !previousSource.isUnreachable()
         && !previousSource.isPaused
         && !isHandoverDue(request, previousSource);

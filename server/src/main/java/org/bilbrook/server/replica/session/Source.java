@@ -33,6 +33,9 @@ public final class Source {
   /** The market time at which the last fragment arrived. */
   long fragmentTimeNs;
 
+  /** The last fragment's {@code isLosingGateways}. */
+  boolean isLosingGateways;
+
   /** The market time of the last resumption. Fragments below it were retained in an outage. */
   long resumeTimeNs;
 

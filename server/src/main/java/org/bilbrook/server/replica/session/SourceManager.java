@@ -9,6 +9,7 @@ import org.bilbrook.protocol.Limits;
 import org.bilbrook.protocol.sbe.sequencer.AllowanceReportDecoder;
 import org.bilbrook.protocol.sbe.sequencer.CloseReason;
 import org.bilbrook.protocol.sbe.sequencer.ConfirmationsDecoder;
+import org.bilbrook.protocol.sbe.sequencer.Flag;
 import org.bilbrook.protocol.sbe.sequencer.FragmentDecoder;
 import org.bilbrook.protocol.sbe.sequencer.LogonRequestDecoder;
 import org.bilbrook.protocol.sbe.sequencer.RenewalReportDecoder;
@@ -202,6 +203,9 @@ public final class SourceManager {
     source.closedThroughNs = Math.max(source.closedThroughNs, fragment.closedThroughNs());
     source.recordLiveness();
     source.fragmentTimeNs = marketClock.getTimeNs();
+    source.isLosingGateways =
+        fragment.encodedLength() > FragmentDecoder.isLosingGatewaysEncodingOffset()
+            && fragment.isLosingGateways() == Flag.YES;
     streams.finishDueOverlaps();
     updateFlowControl(source);
   }
