@@ -60,6 +60,12 @@ final class Baseline {
   /** Keeps a slew in the first blocks from passing for noise. */
   private static final int PRIOR_SCATTER_BLOCK_COUNT = 12;
 
+  /**
+   * The filter's rate can be that of a brief change of the path. Over two blocks after the last
+   * one, the slew therefore moves only as far as the host's own clocks confirm.
+   */
+  private static final double MAX_EXTRAPOLATION_NS = 110e6;
+
   private static final double RECENT_GAIN = 1.0 / 8;
   private static final double LONG_RUN_GAIN = 1.0 / 64;
 
@@ -242,9 +248,18 @@ final class Baseline {
     updateMeans(filter, symmetricOffsetNs, isBaseSteady);
   }
 
-  /** Returns the posterior mean of the slew, which is either wander or a drift of any size. */
-  double estimateSlewNs(double symmetricOffsetNs) {
-    double currentNs = slewNs + blockWeight * (symmetricOffsetNs - blockOffsetNs);
+  /**
+   * Returns the posterior mean of the slew, which is either wander or a drift of any size.
+   *
+   * @param localChangeNs the stamping clock's change against the base clock since the last block
+   * @param elapsedNs the time since the last block
+   */
+  double estimateSlewNs(double symmetricOffsetNs, double localChangeNs, double elapsedNs) {
+    double changeNs = symmetricOffsetNs - blockOffsetNs;
+    if (elapsedNs > MAX_EXTRAPOLATION_NS) {
+      changeNs = Numbers.clampToward(localChangeNs - usualLocalRate * elapsedNs, changeNs);
+    }
+    double currentNs = slewNs + blockWeight * changeNs;
     return currentNs * computeGain(computeWanderProbability(currentNs, WANDER_VARIANCE));
   }
 

@@ -144,8 +144,8 @@ public final class GatewayClockEstimator {
     // An estimate from stalled probes can lie outside the bracket, and so put orders in the future.
     errorNs =
         isMarketTimeSuspect
-            ? errorNs + (double) excessDelayNs
-            : estimator.clampToBracket(selectErrorNs(), settings.maxWindowNs() / 2.0);
+            ? estimator.holdError(errorNs + (double) excessDelayNs)
+            : estimator.limitEstimate(selectErrorNs());
     if (settings.strictReportedBounds()) {
       measureRepairStep(probe, isFirstProbe);
       errorNs = limitErrorToReports(probe, isFirstProbe);
@@ -154,9 +154,14 @@ public final class GatewayClockEstimator {
     updateDelay(nowNs - (readingNs - marketOffsetNs - Math.round(errorNs)));
     excessDelayNs = computeExcessDelayNs(marketBoundNs);
     errorNs -= (double) excessDelayNs;
+    long previousCorrectionNs = correctionNs;
     correctionNs = marketOffsetNs + Math.round(errorNs);
     // The previous bound holds if market time has jumped, and the causal one if the clock has.
-    boundNs = Math.max(isMarketTimeSuspect ? boundNs : 0, updateBoundNs());
+    double heldBoundNs = boundNs + Math.abs((double) correctionNs - (double) previousCorrectionNs);
+    boundNs =
+        Math.max(
+            isMarketTimeSuspect ? (long) Math.min(heldBoundNs, (double) MAX_BOUND_NS) : 0,
+            updateBoundNs());
 
     wasCaughtUp = !isFirstProbe && !isBacklogged;
     previousMeanReadingNs = meanReadingNs;

@@ -46,6 +46,7 @@ final class OffsetEstimator {
   private final Baseline baseline = new Baseline();
   private final RepairLimit repairLimit = new RepairLimit();
   private final PreStepOffset preStepOffset = new PreStepOffset();
+  private final ConfirmedError confirmedError = new ConfirmedError();
   private final CausalBracket bracket = new CausalBracket(CausalBracket.MAX_RATE_ERROR);
   private final CausalBracket slewProofBracket = new CausalBracket(CausalBracket.MAX_SLEW_RATE);
   private final int gatewayId;
@@ -81,6 +82,10 @@ final class OffsetEstimator {
   private double blockLocalOffsetNs;
 
   private double stepSumNs;
+
+  /** The change of the error at the last probe by a step, or by a new common shift of the firms. */
+  private double knownChangeNs;
+
   private double readingJitterNs;
   private double boundNs = Double.POSITIVE_INFINITY;
   private double baselineBoundNs = Double.POSITIVE_INFINITY;
@@ -141,6 +146,7 @@ final class OffsetEstimator {
     isRaw = probe.getRawMonotonicNs() != Probe.NO_RAW_TIME;
     long baseNs = isRaw ? probe.getRawMonotonicNs() : probe.getMonotonicNs();
     double previousTimeNs = timeNs;
+    double previousKnownNs = stepSumNs - (double) fit.getCommonShiftNs();
     if (probeCount++ == 0) {
       baselineId = receiveTimeNs;
       originNs = probe.getReadingNs() - baseNs;
@@ -156,6 +162,8 @@ final class OffsetEstimator {
       recordEarlyProbe(probe, baseNs + originNs, receiveTimeNs);
     }
     applyFit();
+    knownChangeNs = stepSumNs - (double) fit.getCommonShiftNs() - previousKnownNs;
+    confirmedError.addChange(knownChangeNs);
 
     // No clock is exact, so a bound of zero says as little as no bound.
     long reportedNs = probe.getReportedBoundNs();
@@ -220,9 +228,7 @@ final class OffsetEstimator {
       if (baseline.isForming() || Double.isNaN(settledCommonErrorNs)) {
         settledCommonErrorNs = getCommonErrorNs();
       }
-      hasEarlyDrift |=
-          baseline.isForming()
-              && Math.abs(baseline.estimateSlewNs(getSymmetricOffsetNs())) > MIN_JUMP_NS;
+      hasEarlyDrift |= baseline.isForming() && Math.abs(estimateSlewNs()) > MIN_JUMP_NS;
       inheritedShiftNs =
           inherited.inferShiftNs(
               baseline.getOffsetNs() - absorbedShiftNs + settledCommonErrorNs,
@@ -291,7 +297,7 @@ final class OffsetEstimator {
 
   /** Returns how far the clock has moved from its first baseline. */
   double getShiftNs() {
-    return getBaselineShiftNs() + stepSumNs + baseline.estimateSlewNs(getSymmetricOffsetNs());
+    return getBaselineShiftNs() + stepSumNs + estimateSlewNs();
   }
 
   /** Returns half the current round trip without queueing, or 0 before the first block. */
@@ -301,16 +307,30 @@ final class OffsetEstimator {
 
   /**
    * Returns {@code errorNs} if causality allows it, with at most {@code maxUncertaintyNs} of the
-   * market offset's uncertainty. The further it is excluded, the nearer the result is to the middle
-   * of the bracket, because an error at the edge would need a path without delay.
+   * market offset's uncertainty, and otherwise an error inside the bracket.
    */
   double clampToBracket(double errorNs, double maxUncertaintyNs) {
     double excessNs = Math.max(0, getMarketUncertaintyNs() - maxUncertaintyNs);
     double middleNs = (getMinErrorNs() + getMaxErrorNs()) / 2;
     double radiusNs = getMaxErrorNs() - excessNs - middleNs;
-    double exclusionNs = Math.max(0, Math.abs(errorNs - middleNs) - radiusNs);
-    return middleNs
-        + Numbers.clampMagnitude(errorNs - middleNs, Math.max(0, radiusNs - 4 * exclusionNs));
+    return confirmedError.clampEstimate(errorNs, middleNs, radiusNs, getExcessRadiusNs());
+  }
+
+  /** Returns the error to correct for {@code estimateNs}. Call it, or the next, for each probe. */
+  double limitEstimate(double estimateNs) {
+    double errorNs = clampToBracket(estimateNs, worker.settings.maxWindowNs() / 2.0);
+    confirmedError.updateError(errorNs, getExcessRadiusNs());
+    return errorNs;
+  }
+
+  /**
+   * Returns the error to correct while market time, and so the bracket, may have jumped. {@code
+   * previousErrorNs} stays outside the bracket only as far as earlier probes have confirmed it.
+   */
+  double holdError(double previousErrorNs) {
+    double heldNs = previousErrorNs + knownChangeNs;
+    return confirmedError.limitHeldError(
+        heldNs, clampToBracket(heldNs, worker.settings.maxWindowNs() / 2.0));
   }
 
   /** Returns the latest reading's deviation from the clock's mean. */
@@ -380,6 +400,19 @@ final class OffsetEstimator {
     double limitNs = baselineBoundNs - CERTAIN_EXTENT * baselineJitterNs;
     // A report that does not even cover the jitter must not pass for that of an accurate clock.
     return limitNs < 0 ? baselineBoundNs : Math.max(baselineBoundNs / 4, limitNs);
+  }
+
+  private double estimateSlewNs() {
+    return baseline.estimateSlewNs(
+        getSymmetricOffsetNs(),
+        localOffsetNs - stepSumNs - blockLocalOffsetNs,
+        timeNs - blockTimeNs);
+  }
+
+  /** Returns by how much the bracket's radius exceeds the delay, or 0 before that is known. */
+  private double getExcessRadiusNs() {
+    double radiusNs = (bracket.getMaxNs() - bracket.getMinNs()) / 2;
+    return filter.getBlockCount() == 0 ? 0 : Math.max(0, radiusNs - getDelayNs());
   }
 
   private boolean isSettled() {
