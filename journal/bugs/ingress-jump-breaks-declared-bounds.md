@@ -14,6 +14,6 @@ Fixed. It was stated as a limit in principle. An independent model reviewer reje
 | Hold a slot until a probe has returned | Rejected. It adds up to 10 ms to every order |
 | Add the movement to the node's bound, which the estimator takes | Rejected. A firm could then weaken its own flags with false monotonic times |
 
-**Cost.** A bound grows by the difference between two brackets, for about 10 ms. Nodes on one kernel pay nothing. A session that starts during the jump has no earlier bracket.
+**Cost.** A bound grows by the difference between two brackets, for about 10 ms. Nodes on one kernel pay nothing. A session that starts during the jump has no earlier bracket, and [needed another fix](bounds-need-true-report.md).
 
 **Test.** `UnverifiedJumpTest`.

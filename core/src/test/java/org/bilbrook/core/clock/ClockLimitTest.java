@@ -224,6 +224,18 @@ class ClockLimitTest {
     assertTrue(excessNs > 0, "backdatingExcessNs is " + excessNs);
   }
 
+  /** The probes and the order's arrival are those of an exact stamp of an order that waits less. */
+  @Test
+  void stampThatIsNoisierThanProbesLeavesBoundByAtMostItsDeviation() {
+    runWarmUp();
+    gateway.backdatingUs = timeS -> gateway.random.nextInt(100) == 0 ? 1_500 : 0;
+    market.runFor(4);
+
+    assertTrue(gateway.violationCount > 0);
+    assertTrue(
+        gateway.maxIntervalStartNs <= 1_500_000, "start " + gateway.maxIntervalStartNs + " ns");
+  }
+
   private void runWarmUp() {
     market.runFor(6 - market.getTimeS());
     gateway.clearStatistics();

@@ -52,10 +52,18 @@ final class ClockRangeCheck {
     if (!isOutOfRange && !isPending(marketClock)) {
       minVerifiedTimeNs = IN_RANGE;
     } else if (minVerifiedTimeNs == IN_RANGE) {
-      // After a backward jump, the last verified time can be later than marketTimeNs.
-      long verifiedTimeNs = Math.min(marketClock.getVerifiedTimeNs(), Long.MAX_VALUE - 1);
-      minVerifiedTimeNs = Math.max(marketTimeNs, verifiedTimeNs + 1);
+      minVerifiedTimeNs = computeMinVerifiedTimeNs(marketTimeNs, marketClock.getVerifiedTimeNs());
     }
+  }
+
+  /**
+   * Returns the verified time that rules out a jump before {@code marketTimeNs}. After a backward
+   * jump, the current {@code verifiedTimeNs} can be later than that.
+   */
+  static long computeMinVerifiedTimeNs(long marketTimeNs, long verifiedTimeNs) {
+    return verifiedTimeNs == Long.MAX_VALUE
+        ? marketTimeNs
+        : Math.max(marketTimeNs, verifiedTimeNs + 1);
   }
 
   /** Returns whether a probe was out of range, and this host's clock may still be the cause. */

@@ -176,8 +176,7 @@ final class FrameProcessor {
       long arrivalTimeNs = probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs);
       session.estimator.addProbe(probe, arrivalTimeNs, marketBoundNs);
       // A jump of more than three windows puts every gateway's clock out of range.
-      session.jumpAllowance.recordProbe(
-          probe, arrivalTimeNs, marketClock.getVerifiedTimeNs(), 4 * maxWindowNs);
+      session.jumpAllowance.recordProbe(probe, arrivalTimeNs, marketClock, 4 * maxWindowNs);
       long maxRoundTripNs = 2 * session.pace.transitNs + settings.slackNs();
       session.window.recordEcho(probe.getEchoNs(), marketTimeNs - queueDelayNs - maxRoundTripNs);
       long leadNs = probe.getReadingNs() - session.estimator.getCorrectionNs() - marketTimeNs;

@@ -1,11 +1,13 @@
 package org.bilbrook.server.ingress;
 
 import org.bilbrook.core.clock.Probe;
+import org.bilbrook.server.node.time.MarketClock;
 
 /**
  * Measures how far a session's probes have moved since this host's clock was last verified. Either
  * end's clock may have jumped by that much, so a declared bound includes it until another host
- * rules out a jump of this one. See journal/bugs/ingress-jump-breaks-declared-bounds.md.
+ * rules out a jump of this one. Until a session has a verified probe, any movement is possible. See
+ * journal/bugs/ingress-jump-breaks-declared-bounds.md.
  */
 final class JumpAllowance {
   /** The interval that contains market time minus the gateway's monotonic time. */
@@ -21,6 +23,10 @@ final class JumpAllowance {
     void reset() {
       minNs = Long.MIN_VALUE;
       maxNs = Long.MAX_VALUE;
+    }
+
+    boolean isBounded() {
+      return minNs != Long.MIN_VALUE && maxNs != Long.MAX_VALUE;
     }
 
     /** Returns how far this bracket's limits have moved into or past those of {@code earlier}. */
@@ -44,17 +50,11 @@ final class JumpAllowance {
   /**
    * Records a new probe.
    *
-   * @param verifiedTimeNs see {@link org.bilbrook.server.node.time.MarketClock#getVerifiedTimeNs}
    * @param maxAllowanceNs a larger movement puts the gateway's clock out of range instead
    */
-  void recordProbe(Probe probe, long arrivalTimeNs, long verifiedTimeNs, long maxAllowanceNs) {
-    if (verifiedTimeNs >= pendingEndNs) {
-      verified.copyFrom(pending);
-      pending.copyFrom(latest);
-      latest.reset();
-      // After a backward jump, the last verified time can be later than arrivalTimeNs.
-      pendingEndNs = Math.max(arrivalTimeNs, Math.min(verifiedTimeNs, Long.MAX_VALUE - 1) + 1);
-    }
+  void recordProbe(Probe probe, long arrivalTimeNs, MarketClock marketClock, long maxAllowanceNs) {
+    // The horizon's limit stands still while no other host answers.
+    long verifiedTimeNs = Math.min(marketClock.getVerifiedTimeNs(), marketClock.getMaxHorizonNs());
     long senderTimeNs =
         probe.getRawMonotonicNs() == Probe.NO_RAW_TIME
             ? probe.getMonotonicNs()
@@ -63,8 +63,16 @@ final class JumpAllowance {
     if (probe.getEchoNs() != Probe.NO_ECHO) {
       latest.minNs = Math.max(latest.minNs, probe.getEchoNs() + probe.getHeldNs() - senderTimeNs);
     }
+    if (verifiedTimeNs >= pendingEndNs) {
+      verified.copyFrom(pending);
+      pending.copyFrom(latest);
+      latest.reset();
+      pendingEndNs = ClockRangeCheck.computeMinVerifiedTimeNs(arrivalTimeNs, verifiedTimeNs);
+    }
     long movementNs =
-        Math.max(pending.measureMovementNs(verified), latest.measureMovementNs(verified));
+        verified.isBounded()
+            ? Math.max(pending.measureMovementNs(verified), latest.measureMovementNs(verified))
+            : maxAllowanceNs;
     allowanceNs = verifiedTimeNs == Long.MAX_VALUE ? 0 : Math.clamp(movementNs, 0, maxAllowanceNs);
   }
 

@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.bilbrook.core.clock.Probe;
+import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +21,7 @@ class UnverifiedJumpTest {
   private SimulatedGateway gateway;
   private long jumpNs;
   private long lastAnswerTimeNs = Long.MAX_VALUE;
+  private boolean isPeerTracked = true;
 
   /** Without a report, only the causal bracket bounds an order's time. */
   @BeforeEach
@@ -43,11 +44,11 @@ class UnverifiedJumpTest {
   }
 
   /** The new client's clock has the same error as the ingress's, and reports 50 us. */
-  @Test
-  @ExpectedFailure("journal/bugs/bounds-need-true-report.md")
-  void declaredBoundCoversJumpBeforeLogon() {
+  @ParameterizedTest
+  @ValueSource(longs = {1800, -1800})
+  void declaredBoundCoversJumpBeforeLogon(long jumpUs) {
     lastAnswerTimeNs = fixture.marketClock.getTimeNs();
-    jumpNs = 1_800_000;
+    jumpNs = jumpUs * 1000;
     gateway.setOrderRate(0);
     fixture.runUntil(gateway::isDrained);
     gateway.client.close();
@@ -56,6 +57,45 @@ class UnverifiedJumpTest {
     fixture.runUntil(gateway::isLoggedOn);
 
     assertDeclaredBoundsHold();
+  }
+
+  @Test
+  void declaredBoundCoversJumpWhileNoOtherHostIsTracked() {
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    isPeerTracked = false;
+    fixture.runMilliseconds(100);
+    jumpNs = 1_800_000;
+
+    assertDeclaredBoundsHold();
+  }
+
+  /** Without a tracked peer, a majority of the replicas shares the ingress's clock. */
+  @Test
+  void allowanceEndsAfterFirstRemoteHostIsTracked() {
+    int initialBoundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
+    isPeerTracked = false;
+    fixture.runMilliseconds(100);
+    isPeerTracked = true;
+
+    jumpNs = 900_000;
+    fixture.runMilliseconds(3000);
+
+    int boundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
+    assertTrue(boundNs < initialBoundNs + 500_000, boundNs + " ns, from " + initialBoundNs);
+  }
+
+  @Test
+  void refusesOrdersOfWrongClockAfterFirstRemoteHostIsTracked() {
+    isPeerTracked = false;
+    gateway.clockErrorNs = 50_000_000;
+    fixture.runMilliseconds(100);
+    isPeerTracked = true;
+    fixture.runMilliseconds(100);
+
+    long tag = gateway.submitOrder(0);
+    fixture.runMilliseconds(100);
+
+    assertEquals(RefusalReason.CLOCK_OUT_OF_RANGE, gateway.refusals.get(tag));
   }
 
   @Test
@@ -100,7 +140,14 @@ class UnverifiedJumpTest {
 
     @Override
     public long getVerifiedTimeNs() {
-      return Math.min(lastAnswerTimeNs, fixture.marketClock.getTimeNs() - 5_000_000);
+      return isPeerTracked
+          ? Math.min(lastAnswerTimeNs, fixture.marketClock.getTimeNs() - 5_000_000)
+          : Long.MAX_VALUE;
+    }
+
+    @Override
+    public long getMaxHorizonNs() {
+      return lastAnswerTimeNs;
     }
 
     @Override
