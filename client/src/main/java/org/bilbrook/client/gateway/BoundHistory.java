@@ -14,7 +14,7 @@ import org.bilbrook.core.clock.Probe;
  * <p>It keeps the maxima of two periods, and drops the older once all its orders have outcomes.
  */
 final class BoundHistory {
-  /** Outranks a reported bound, but not a step. */
+  /** Outranks a reported bound, but not that of an unobserved clock. */
   private static final long UNKNOWN_NS = ProbeSampler.UNOBSERVED_BOUND_NS - 1;
 
   /** A smaller change of the offset may be the jitter of a clock without a true report. */
@@ -38,6 +38,8 @@ final class BoundHistory {
   private long currentMaxNs;
   private long previousMaxNs;
   private long previousEndSequence;
+  private boolean hasCurrentStep;
+  private boolean hasPreviousStep;
 
   /** Records a bound, which is negative if unknown. */
   void recordBound(long boundNs) {
@@ -60,11 +62,9 @@ final class BoundHistory {
     currentMaxOffsetNs = Math.max(currentMaxOffsetNs - driftNs, offsetNs - durationNs);
   }
 
-  /**
-   * Records a step. A probe after it says nothing about the stamps before it, so they get no bound.
-   */
+  /** Records a signalled step, after which even a small change of the offset counts. */
   void recordStep() {
-    recordBound(ProbeSampler.UNOBSERVED_BOUND_NS);
+    hasCurrentStep = true;
   }
 
   /** Forgets the bounds that only orders up to {@code confirmedSequence} were stamped under. */
@@ -72,6 +72,8 @@ final class BoundHistory {
     if (confirmedSequence >= previousEndSequence - 1) {
       previousMaxNs = currentMaxNs;
       currentMaxNs = 0;
+      hasPreviousStep = hasCurrentStep;
+      hasCurrentStep = false;
       previousMinOffsetNs = currentMinOffsetNs;
       previousMaxOffsetNs = currentMaxOffsetNs;
       currentMinOffsetNs = NO_OFFSET_NS;
@@ -80,13 +82,24 @@ final class BoundHistory {
     }
   }
 
-  /** Returns the largest bound, or {@link Probe#NO_BOUND} if one was unknown. */
-  long getMaxBoundNs() {
+  /**
+   * Returns the largest bound, or {@link Probe#NO_BOUND} if one was unknown.
+   *
+   * @param isNewSession whether the orders can be from an outage, in which no frame read the clock
+   */
+  long getMaxBoundNs(boolean isNewSession) {
     long maxNs = Math.max(currentMaxNs, previousMaxNs);
     long knownMaxNs = maxNs == UNKNOWN_NS ? 0 : maxNs;
     long stepNs =
         Math.max(currentMaxOffsetNs, previousMaxOffsetNs)
             - Math.min(currentMinOffsetNs, previousMinOffsetNs);
+    if (hasCurrentStep || hasPreviousStep) {
+      // The drift can have reduced stepNs.
+      return isNewSession && maxNs == UNKNOWN_NS
+          ? ProbeSampler.UNOBSERVED_BOUND_NS
+          : Math.min(
+              knownMaxNs + Math.max(0, stepNs) + MIN_STEP_NS, ProbeSampler.UNOBSERVED_BOUND_NS);
+    }
     if (stepNs > MIN_STEP_NS && stepNs / 2 > knownMaxNs) {
       return Math.min(knownMaxNs + stepNs, ProbeSampler.UNOBSERVED_BOUND_NS);
     }

@@ -67,6 +67,9 @@ final class FrameSender {
   /** False while unsent orders may be older than the previous frame. */
   private boolean isCaughtUp;
 
+  /** True while unsent orders may be older than the session. */
+  private boolean isNewSession;
+
   FrameSender(OrderBuffer orders, ProbeSampler sampler, NanoClock clock, RandomGenerator random) {
     this.orders = orders;
     this.sampler = sampler;
@@ -92,6 +95,7 @@ final class FrameSender {
     firstUnreceivedSequence = nextSequence;
     datagrams.startSession(cipher, nowNs);
     isCaughtUp = false;
+    isNewSession = true;
     lastSendTimeNs = nowNs;
     periodicDueNs = nowNs + random.nextLong(intervalNs);
     dueNs = nowNs;
@@ -193,7 +197,7 @@ final class FrameSender {
       switchToStream(STREAM_INTERVAL_COUNT * intervalNs, nowNs);
     }
     if (!isCaughtUp && orders.hasUnsentOrders()) {
-      probe.setReportedBoundNs(bounds.getMaxBoundNs());
+      probe.setReportedBoundNs(bounds.getMaxBoundNs(isNewSession));
     }
     bounds.discardConfirmed(confirmedSequence, orders.getNextSequence());
     if (datagrams.isActive()) {
@@ -209,6 +213,7 @@ final class FrameSender {
       recordSendDelay(connection);
       datagrams.testPath(connection, probe.getMonotonicNs(), sentSequence, nowNs);
     }
+    isNewSession &= !isCaughtUp;
   }
 
   private void recordSendDelay(Connection connection) {

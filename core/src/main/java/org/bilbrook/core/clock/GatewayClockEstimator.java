@@ -150,6 +150,10 @@ public final class GatewayClockEstimator {
       measureRepairStep(probe, isFirstProbe);
       errorNs = limitErrorToReports(probe, isFirstProbe);
     }
+    if (isFirstProbe || Integer.compareUnsigned(probe.getStepCount() - stepCount, 1) > 0) {
+      coverUnprobedSteps();
+    }
+    stepCount = probe.getStepCount();
     long readingNs = probe.getReadingNs() - Math.round(estimator.getReadingJitterNs());
     updateDelay(nowNs - (readingNs - marketOffsetNs - Math.round(errorNs)));
     excessDelayNs = computeExcessDelayNs(marketBoundNs);
@@ -477,7 +481,6 @@ public final class GatewayClockEstimator {
         earlierMaxCorrectionNs = 0;
       }
     }
-    stepCount = probe.getStepCount();
     double minNs = Math.max(earlierMinCorrectionNs, lowNs);
     double maxNs = Math.min(earlierMaxCorrectionNs, highNs);
     earlierMinCorrectionNs = isBacklogged ? minNs : lowNs;
@@ -498,6 +501,20 @@ public final class GatewayClockEstimator {
     double limitNs =
         Math.min(2 * Math.abs(estimateNs) - excessNs, 2 * reportedNs - Math.abs(estimateNs));
     return Numbers.subtractMagnitude(estimateNs, Math.max(0, Math.min(excessNs, limitNs)));
+  }
+
+  /**
+   * Widens the bracket for resent orders, whose clock can have had an offset that no probe of this
+   * session shows. Their report includes that offset's distance from the current one.
+   */
+  private void coverUnprobedSteps() {
+    double reportedNs = estimator.getReportedBoundNs();
+    if (Double.isFinite(reportedNs)) {
+      earlierMinOffsetNs =
+          Math.min(earlierMinOffsetNs, estimator.getProvenMinOffsetNs() - reportedNs);
+      earlierMaxOffsetNs =
+          Math.max(earlierMaxOffsetNs, estimator.getProvenMaxOffsetNs() + reportedNs);
+    }
   }
 
   /** The frame's orders were stamped between two probes, so the bound covers both brackets. */
