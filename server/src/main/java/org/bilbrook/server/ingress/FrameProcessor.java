@@ -175,6 +175,9 @@ final class FrameProcessor {
       session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
       long arrivalTimeNs = probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs);
       session.estimator.addProbe(probe, arrivalTimeNs, marketBoundNs);
+      if (session.estimator.getRepairStepNs() > 0) {
+        session.repairFloorNs = Math.max(session.latestOrderTimeNs, session.pace.watermarkNs);
+      }
       // A jump of more than three windows puts every gateway's clock out of range.
       session.jumpAllowance.recordProbe(probe, arrivalTimeNs, marketClock, 4 * maxWindowNs);
       long maxRoundTripNs = 2 * session.pace.transitNs + settings.slackNs();
@@ -194,7 +197,10 @@ final class FrameProcessor {
     }
     if (frame.orderCount > 0) {
       if (session.estimator.getRepairStepNs() > 0) {
-        stampRepair.lowerStamps(frame, session.estimator.getRepairStepNs());
+        stampRepair.lowerStamps(
+            frame,
+            session.estimator.getRepairStepNs(),
+            session.repairFloorNs + session.estimator.getCorrectionNs());
       }
       admission.admitOrders(session, frame, receiveTimeNs, marketTimeNs, queueDelayNs);
       session.pace.stampPosition.recordFrame(session.estimator.getStampPosition());

@@ -75,6 +75,14 @@ final class GatewaySession {
   /** The floor that the orders of frames without a watermark set for later orders. */
   long orderFloorNs;
 
+  long latestOrderTimeNs;
+
+  /**
+   * Under strict_reported_bounds, the time that the session had reached before its clock's last
+   * repair. An earlier order is refused, because raising it to this could exceed its report.
+   */
+  long repairFloorNs;
+
   // Frames and clock
   long lastFrameTimeNs;
   long lastProbeMonotonicNs;

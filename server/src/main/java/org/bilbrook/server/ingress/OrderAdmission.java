@@ -31,6 +31,7 @@ final class OrderAdmission {
   private long baseTimeNs;
   private long earliestTimeNs;
   private long latestTimeNs;
+  private long repairFloorNs;
 
   /** An earlier order is in time only because its slot has waited longer than usual. */
   private long punctualTimeNs;
@@ -129,6 +130,7 @@ final class OrderAdmission {
           Math.max(earliestTimeNs, Math.min(promisedNs, session.window.watermarkNs) - maxRaiseNs);
     }
     latestTimeNs = marketTimeNs + maxWindowNs;
+    repairFloorNs = session.repairFloorNs;
     punctualTimeNs =
         marketTimeNs - readDelayNs - Math.max(maxWindowNs, session.window.getUsualWaitNs());
     backlogStartNs = Math.min(session.backlogStartNs, session.window.workerStallStartNs);
@@ -268,7 +270,9 @@ final class OrderAdmission {
       boolean isDelayedByService = timeNs >= backlogStartNs || isHeavySender;
       return isDelayedByService ? RefusalReason.OVERLOADED : RefusalReason.WINDOW_CLOSED;
     }
-    return timeNs > latestTimeNs ? RefusalReason.CLOCK_OUT_OF_RANGE : null;
+    return timeNs > latestTimeNs || timeNs < repairFloorNs
+        ? RefusalReason.CLOCK_OUT_OF_RANGE
+        : null;
   }
 
   /** Decides the orders one by one, with {@code tokenCount} tokens of the rate limit. */
@@ -363,6 +367,7 @@ final class OrderAdmission {
     if (session.handover.isResending()) {
       fragments.markHandoverOrders();
     }
+    session.latestOrderTimeNs = Math.max(session.latestOrderTimeNs, baseTimeNs + maxOffsetNs);
     long floorNs = baseTimeNs + maxOffsetNs - jitterExtentNs - FrameProcessor.WATERMARK_MARGIN_NS;
     frameFloorNs = Math.max(frameFloorNs, floorNs);
     if (!frame.isWatermark) {

@@ -14,9 +14,10 @@ final class StampRepair {
 
   /**
    * Lowers each stamp of {@code frame}, by at most {@code stepNs}, to the earliest of the later
-   * stamps and the probe's reading. The frame then refers to a copy, until the next call.
+   * stamps and the probe's reading, but not below {@code floorStampNs}. The frame then refers to a
+   * copy, until the next call.
    */
-  void lowerStamps(Frame frame, long stepNs) {
+  void lowerStamps(Frame frame, long stepNs, long floorStampNs) {
     records.putBytes(0, frame.buffer, frame.recordsOffset, frame.recordsLength);
     positions.clear();
     for (int position = 0;
@@ -30,7 +31,9 @@ final class StampRepair {
       int position = positions.getInt(index);
       int offsetNs = OrderRecord.getTimeOffsetNs(records, position);
       limitNs = Math.min(limitNs, offsetNs);
-      long loweredNs = Math.max(limitNs, offsetNs - stepNs);
+      long loweredNs =
+          Math.clamp(
+              floorStampNs - frame.baseStampNs, Math.max(limitNs, offsetNs - stepNs), offsetNs);
       OrderRecord.putTimeOffsetNs(records, position, (int) loweredNs);
       maxDistanceNs = Math.max(maxDistanceNs, offsetNs - loweredNs);
     }

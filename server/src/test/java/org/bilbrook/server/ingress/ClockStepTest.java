@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Signalled steps between two probes. The reported bound is true at every instant. */
 class ClockStepTest {
   private static final long STEP_NS = 2_500_000;
+  private static final int REPAIR_COUNT = 20;
 
   private final OrderEntryFixture fixture = new OrderEntryFixture(1);
   private SimulatedGateway gateway;
@@ -76,7 +77,29 @@ class ClockStepTest {
   @ParameterizedTest
   @ValueSource(longs = {400_000, 2_000_000})
   void strictModeKeepsNarrowedReportAfterRepair(long errorNs) {
+    repairClockInStrictMode(new OrderEntryFixture(1), errorNs);
+
+    assertEquals(Map.of(), gateway.refusals);
+  }
+
+  /**
+   * The path is longer than the report, so the error is not corrected, and an earlier frame has
+   * reached a later time. At most four orders of each repair are within 400 us of it.
+   */
+  @Test
+  void strictModeRefusesOrdersThatRepairWouldRaiseBeyondReport() {
     var strictFixture = new OrderEntryFixture(1);
+    strictFixture.simulation.setDelay("gateway0", "ingress0", 1_000_000, 0);
+    strictFixture.simulation.setDelay("ingress0", "gateway0", 1_000_000, 0);
+
+    repairClockInStrictMode(strictFixture, 400_000);
+
+    assertTrue(gateway.refusals.containsValue(RefusalReason.CLOCK_OUT_OF_RANGE));
+    assertTrue(gateway.refusals.size() <= 4 * REPAIR_COUNT, gateway.refusals.toString());
+  }
+
+  /** Asserts that each accepted order around a repair is within its report. */
+  private void repairClockInStrictMode(OrderEntryFixture strictFixture, long errorNs) {
     ClockSettings defaults = ClockSettings.DEFAULTS;
     strictFixture.clockSettings =
         new ClockSettings(defaults.maxClockDeviationNs(), defaults.maxWindowNs(), true);
@@ -91,7 +114,7 @@ class ClockStepTest {
     record Expected(long trueTimeNs, long reportNs) {}
     Map<Long, Expected> expectedByTag = new HashMap<>();
 
-    for (int repair = 0; repair < 20; repair++) {
+    for (int repair = 0; repair < REPAIR_COUNT; repair++) {
       stepClock(errorNs);
       // The repairs have every phase in the frame interval.
       strictFixture.simulation.runFor(200_000_000 + 100_000L * repair);
@@ -111,16 +134,16 @@ class ClockStepTest {
     }
     strictFixture.drainAndVerify();
 
-    assertEquals(Map.of(), gateway.refusals);
-    List<Committed> feed = strictFixture.leader.readFeed();
-    expectedByTag.forEach(
-        (tag, expected) -> {
-          Committed order = feed.get(Math.toIntExact(tag - 1));
-          long residualNs = Math.abs(order.correctedTimeNs() - expected.trueTimeNs());
-          assertTrue(
-              residualNs <= Math.min(expected.reportNs(), order.declaredBoundNs()),
-              order + " has error " + residualNs);
-        });
+    for (Committed order : strictFixture.leader.readFeed()) {
+      Expected expected = expectedByTag.remove(order.tag());
+      if (expected != null) {
+        long residualNs = Math.abs(order.correctedTimeNs() - expected.trueTimeNs());
+        assertTrue(
+            residualNs <= Math.min(expected.reportNs(), order.declaredBoundNs()),
+            order + " has error " + residualNs);
+      }
+    }
+    assertEquals(gateway.refusals.keySet(), expectedByTag.keySet());
   }
 
   private void stepClock(long errorNs) {

@@ -52,10 +52,11 @@ class BurstOrderingTest {
   @Test
   @ExpectedFailure("journal/bugs/strict-bounds-at-repair.md")
   void orderAfterClockRepairPrecedesOrderThatIsLaterBeyondBothReports() {
-    // The first order is 400 us fast. The other two have exact stamps, 200 us apart.
-    source.addOrders(0, timeNs + 400_000, 500_000, 1, 8);
-    source.addOrders(0, timeNs + 40_000, 20_000, 1, 8);
-    source.addOrders(1, timeNs + 240_000, 20_000, 1, 8);
+    // The first order is 60 us fast, of which 20 are jitter, so the ingress lowers no stamp. The
+    // other two have exact stamps, 45 us apart.
+    source.addOrders(0, timeNs + 60_000, 70_000, 1, 8);
+    source.addOrders(0, timeNs + 5_000, 20_000, 1, 8);
+    source.addOrders(1, timeNs + 50_000, 20_000, 1, 8);
     fixture.runMilliseconds(3);
     fixture.closeAllSlots();
 
