@@ -7,6 +7,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.bilbrook.protocol.FormatException;
@@ -24,6 +25,13 @@ public final class ReceiptKey {
   private static final int FORMAT_VERSION = 1;
   private static final int KEY_ID_LENGTH = 4;
   private static final String TRANSFORMATION = "AES/KW/NoPadding";
+
+  /** Such as the byte-order mark and the line end of a file, which no receipt contains. */
+  private static final Pattern UNPRINTABLE = Pattern.compile("\\P{Graph}");
+
+  /** The syntax of this format version under any key, or the start of a later version. */
+  private static final Pattern ANY_RECEIPT =
+      Pattern.compile("1\\.\\p{XDigit}{8}\\.[\\w-]+|(?!1\\.)\\d+\\..+");
 
   private final SecretKeySpec key;
   private final String prefix;
@@ -73,16 +81,20 @@ public final class ReceiptKey {
   }
 
   /**
-   * Returns the content of {@code receipt}, or null if that is of another key or format version.
+   * Returns the content of {@code savedReceipt}, or null if that is empty, or of another key or
+   * format version. Authentic content counts under any prefix.
    *
-   * @throws FormatException if {@code receipt} names this key but is not authentic
+   * @throws FormatException if {@code savedReceipt} is malformed, or names this key but is not
+   *     authentic
    */
-  public @Nullable Receipt openReceipt(String receipt) {
-    if (!receipt.startsWith(prefix)) {
+  public @Nullable Receipt openReceipt(String savedReceipt) {
+    String receipt = UNPRINTABLE.matcher(savedReceipt).replaceAll("");
+    if (receipt.isEmpty()) {
       return null;
     }
     try {
-      byte[] content = Base64.getUrlDecoder().decode(receipt.substring(prefix.length()));
+      byte[] content =
+          Base64.getUrlDecoder().decode(receipt.substring(receipt.lastIndexOf('.') + 1));
       ByteBuffer plaintext = ByteBuffer.wrap(applyCipher(decryptor, Cipher.DECRYPT_MODE, content));
       long issuerSiteId = plaintext.getLong();
       Lineage lineage = LineageCodec.readLineage(plaintext);
@@ -95,6 +107,9 @@ public final class ReceiptKey {
           plaintext.hasRemaining() ? plaintext.getLong() : 0);
     } catch (GeneralSecurityException | IllegalArgumentException | NegativeArraySizeException e) {
       // The JDK throws the last for content below 8 bytes.
+      if (!receipt.startsWith(prefix) && ANY_RECEIPT.matcher(receipt).matches()) {
+        return null;
+      }
       throw new FormatException("the receipt is damaged or not authentic; log on without it");
     }
   }

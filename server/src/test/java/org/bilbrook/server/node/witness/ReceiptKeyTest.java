@@ -47,6 +47,38 @@ class ReceiptKeyTest {
         store.recordReceipt(key.openReceipt(key.createReceipt(new Receipt(restored, 0)))));
   }
 
+  @Test
+  void opensReceiptAsEditorsSaveIt() {
+    for (String prefix : List.of("", " ", "\uFEFF", "\u00EF\u00BB\u00BF")) {
+      for (String suffix : List.of("", "\n", "\r\n")) {
+        assertEquals(COMMIT, key.openReceipt(prefix + receipt + suffix).lineage());
+        assertNull(key.openReceipt(prefix + suffix));
+      }
+    }
+  }
+
+  @Test
+  void neverIgnoresReceiptWithDamagedPrefix() {
+    for (int index = 0; index < contentIndex; index++) {
+      for (String replacement : List.of("", "2", "f", "?", "..")) {
+        String damaged = receipt.substring(0, index) + replacement + receipt.substring(index + 1);
+        try {
+          assertEquals(COMMIT, key.openReceipt(damaged).lineage(), damaged);
+        } catch (FormatException expected) {
+          assertEquals(contentIndex - 1, index, damaged);
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesTextThatIsNoReceipt() {
+    for (String text : List.of("null", "1", "1.", '"' + receipt + '"', receipt.substring(0, 6))) {
+      assertThrows(FormatException.class, () -> key.openReceipt(text), text);
+    }
+    assertNull(key.openReceipt("2.later-format"));
+  }
+
   /** The last character also has unused bits. */
   @Test
   void refusesEveryTruncationAndChangedCharacter() {
