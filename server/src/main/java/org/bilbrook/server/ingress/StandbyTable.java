@@ -32,6 +32,9 @@ final class StandbyTable {
   /** Leaves time for the warm-up of a new process, and for the standby handshakes. */
   private static final long RETURN_DELAY_NS = MILLISECONDS.toNanos(3000);
 
+  /** The missing gateways can be its cause, so a backlog delays their return only this long. */
+  private static final long MAX_BACKLOG_DELAY_NS = RETURN_PERIOD_NS / 2;
+
   private static final class Standby {
     final Connection connection;
     final StandbyRequest request;
@@ -148,7 +151,8 @@ final class StandbyTable {
    * the last one. After a drain, the backlog may be its result, so it delays no return.
    */
   void requestReturns(boolean isAdmitted, boolean hasBacklog, long marketTimeNs, long nowNs) {
-    boolean isHealthy = isAdmitted && (isUndoingDrain || !hasBacklog);
+    boolean isBacklogIgnored = isUndoingDrain || nowNs - returnStartNs >= MAX_BACKLOG_DELAY_NS;
+    boolean isHealthy = isAdmitted && (isBacklogIgnored || !hasBacklog);
     wasHealthyInRound &= isHealthy;
     long currentRoundNumber = marketTimeNs / ROUND_NS;
     if (currentRoundNumber == roundNumber) {

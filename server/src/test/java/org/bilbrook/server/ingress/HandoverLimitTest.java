@@ -61,6 +61,27 @@ class HandoverLimitTest {
   }
 
   @Test
+  void requestsReturnDespiteLastingBacklog() {
+    startTrading(fixture, 2);
+    var gateway = new RawGateway(fixture);
+    gateway.sendMessage(RawGateway.createStandby(0));
+
+    runWithBacklog(10_000);
+    assertEquals(0, gateway.moveCount);
+    runWithBacklog(20_000);
+    assertEquals(1, gateway.moveCount);
+  }
+
+  private void runWithBacklog(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 200) {
+      fixture.leader.setCommitting(false);
+      fixture.runMilliseconds(80);
+      fixture.leader.setCommitting(true);
+      fixture.runMilliseconds(120);
+    }
+  }
+
+  @Test
   void requestsNoReturnWithoutOutage() {
     fixture.runMilliseconds(34_000);
     var gateway = new RawGateway(fixture);
