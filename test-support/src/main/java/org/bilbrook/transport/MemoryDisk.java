@@ -1,5 +1,6 @@
 package org.bilbrook.transport;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -144,9 +145,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
-  public void replaceFile(String name, byte[] content) {
+  public void replaceFile(String name, byte[]... parts) {
+    var content = new ByteArrayOutputStream();
+    Arrays.stream(parts).forEach(content::writeBytes);
     var inode = new Inode();
-    inode.content = content.clone();
+    inode.content = content.toByteArray();
     inode.modifiedTimeMs = clockMs.getAsLong();
     modifyState(() -> files.put(name, inode));
   }

@@ -44,8 +44,8 @@ public interface Disk {
   /** Returns the whole content, or null if the file does not exist. */
   byte @Nullable [] readAll(String name);
 
-  /** Replaces the whole content atomically. */
-  void replaceFile(String name, byte[] content);
+  /** Replaces the whole content atomically, with the concatenation of {@code parts}. */
+  void replaceFile(String name, byte[]... parts);
 
   /** Renames atomically, replacing {@code target}. */
   void renameFile(String source, String target);

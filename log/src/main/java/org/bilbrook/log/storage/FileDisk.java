@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * that terabytes a day do not pass through the page cache; see journal/segment-writes.md.
  */
 public final class FileDisk implements Disk {
+  /** The JDK copies each write from the heap to a direct buffer, which the thread then keeps. */
+  private static final int MAX_HEAP_WRITE_LENGTH = 64 << 10;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
   private static final int BLOCK_LENGTH = 4096;
@@ -149,16 +152,16 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public void replaceFile(String name, byte[] content) {
+  public void replaceFile(String name, byte[]... parts) {
     String temporaryName = name + LogFiles.TEMPORARY_SUFFIX;
     try {
-      call("write", temporaryName, path -> writeAndForce(path, content));
+      call("write", temporaryName, path -> writeAndForce(path, parts));
     } catch (UncheckedIOException e) {
-      if (!canOverwriteAtomically(name, content.length)) {
+      if (parts.length != 1 || !canOverwriteAtomically(name, parts[0].length)) {
         throw e;
       }
       // A full disk must not stop the election and the retention that can free it.
-      call("write", name, path -> Files.write(path, content, WRITE, DSYNC));
+      call("write", name, path -> Files.write(path, parts[0], WRITE, DSYNC));
       modify("sync", name, _ -> {}); // The last process may not have synced its rename.
       return;
     }
@@ -173,10 +176,15 @@ public final class FileDisk implements Disk {
         && !hasOtherLinks(name);
   }
 
-  /** With DSYNC instead, {@link Files#write} would wait for the disk after every 8 KiB. */
-  private static Path writeAndForce(Path path, byte[] content) throws IOException {
-    Files.write(path, content, CREATE, TRUNCATE_EXISTING, WRITE);
-    try (FileChannel channel = FileChannel.open(path, WRITE)) {
+  /** With DSYNC instead, each write would wait for the disk. */
+  private static Path writeAndForce(Path path, byte[]... parts) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
+      for (byte[] part : parts) {
+        for (int offset = 0; offset < part.length; ) {
+          int length = Math.min(part.length - offset, MAX_HEAP_WRITE_LENGTH);
+          offset += channel.write(ByteBuffer.wrap(part, offset, length));
+        }
+      }
       channel.force(false);
     }
     return path;

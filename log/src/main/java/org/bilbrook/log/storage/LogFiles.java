@@ -131,11 +131,12 @@ public final class LogFiles {
         .putInt(FORMAT_VERSION);
   }
 
-  /** Completes the checksum of a buffer from {@link #allocateContent}. */
+  /** Completes the checksum of a buffer from {@link #allocateContent}, and of what follows it. */
   @SuppressWarnings("ByteBufferBackingArray") // That buffer spans its whole array.
-  static byte[] finishContent(ByteBuffer content) {
+  static byte[] finishContent(ByteBuffer content, byte[]... laterParts) {
     byte[] bytes = content.array();
-    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(computeChecksum(bytes));
+    int checksum = computeChecksum(bytes, laterParts);
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(checksum);
     return bytes;
   }
 
@@ -168,9 +169,12 @@ public final class LogFiles {
     return body.getInt(Integer.BYTES);
   }
 
-  private static int computeChecksum(byte[] content) {
+  private static int computeChecksum(byte[] content, byte[]... laterParts) {
     var checksum = new CRC32C();
     checksum.update(content, Integer.BYTES, content.length - Integer.BYTES);
+    for (byte[] part : laterParts) {
+      checksum.update(part);
+    }
     return (int) checksum.getValue();
   }
 }

@@ -29,6 +29,9 @@ public final class LogTail {
   /** Capacity in segments. */
   public static final int SEGMENT_COUNT = 4;
 
+  /** Limits the heap that the snapshots before the latest one take. */
+  private static final int MAX_EARLIER_SNAPSHOT_BYTES = 32 << 20;
+
   private static final DirectBuffer EMPTY_PAYLOAD = new UnsafeBuffer(new byte[0]);
 
   private final int segmentLength;
@@ -240,10 +243,15 @@ public final class LogTail {
     if (durableSnapshot.getSegmentNumber() > snapshot.getSegmentNumber()) {
       snapshot = durableSnapshot;
       recentSnapshots.add(durableSnapshot);
-      if (recentSnapshots.size() > SEGMENT_COUNT + 1) {
+      while (recentSnapshots.size() > SEGMENT_COUNT + 1
+          || countEarlierSnapshotBytes() > MAX_EARLIER_SNAPSHOT_BYTES) {
         recentSnapshots.removeFirst();
       }
     }
+  }
+
+  private long countEarlierSnapshotBytes() {
+    return recentSnapshots.reversed().stream().skip(1).mapToLong(it -> it.getState().length).sum();
   }
 
   /** Returns the latest adopted snapshot whose segment starts below {@code boundary}, or null. */

@@ -1,6 +1,7 @@
 package org.bilbrook.log.storage;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.bilbrook.transport.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -76,13 +77,21 @@ public final class Snapshot {
   }
 
   public byte[] encode() {
+    byte[] header = encodeHeader();
+    byte[] content = Arrays.copyOf(header, header.length + state.length);
+    System.arraycopy(state, 0, content, header.length, state.length);
+    return content;
+  }
+
+  /** Returns all that precedes the state, which can have tens of mebibytes. */
+  private byte[] encodeHeader() {
     LoggedConfiguration logged = lastRecord.configuration();
     byte[] configuration =
         logged == null
             ? new byte[0]
             : ConfigurationCodec.encodeConfiguration(logged.configuration());
     return LogFiles.finishContent(
-        LogFiles.allocateContent(FIXED_LENGTH + configuration.length + state.length)
+        LogFiles.allocateContent(FIXED_LENGTH + configuration.length)
             .putLong(segmentNumber)
             .putLong(firstStaleSegmentNumber)
             .putLong(lastRecord.logId())
@@ -93,8 +102,8 @@ public final class Snapshot {
             .putLong(logged == null ? 0 : logged.term())
             .putLong(logged == null ? 0 : logged.endPosition())
             .putInt(configuration.length)
-            .put(configuration)
-            .put(state));
+            .put(configuration),
+        state);
   }
 
   private static @Nullable LoggedConfiguration decodeConfiguration(ByteBuffer body) {
@@ -143,12 +152,12 @@ public final class Snapshot {
 
   /** Stores a snapshot of the records in {@code disk}, usually beside the previous one. */
   void storeAsOwn(Disk disk) {
-    disk.replaceFile(LogFiles.SNAPSHOT_NAMES.get((int) (segmentNumber % 2)), encode());
+    disk.replaceFile(LogFiles.SNAPSHOT_NAMES.get((int) (segmentNumber % 2)), encodeHeader(), state);
   }
 
   void storeAsInstalled(Disk disk) {
     synchronized (disk) { // Excludes deleteIfDamaged.
-      disk.replaceFile(LogFiles.SNAPSHOT_NAMES.getLast(), encode());
+      disk.replaceFile(LogFiles.SNAPSHOT_NAMES.getLast(), encodeHeader(), state);
     }
   }
 

@@ -1,10 +1,16 @@
 package org.bilbrook.log.storage;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.log.LogListener;
@@ -52,6 +58,41 @@ class AdoptedSnapshotTest implements LogListener {
     assertEquals((LogTail.SEGMENT_COUNT + 1) * SEGMENT_LENGTH, tail.getLimit());
     assertEquals(List.of("commit", "restore"), events);
     assertEquals(tail.getEndPosition(), delivery.getDeliveredPosition());
+  }
+
+  @Test
+  void retainsEarlierSnapshotsOnlyWhileTheyAreSmall() {
+    for (int number = 1; number <= 3; number++) {
+      tail.adoptSnapshot(createSnapshot(number, 1 << 20));
+    }
+    assertEquals(1, tail.findSnapshotBefore(2 * SEGMENT_LENGTH).getSegmentNumber());
+
+    tail.adoptSnapshot(createSnapshot(4, 64 << 20));
+    tail.adoptSnapshot(createSnapshot(5, 64 << 20));
+
+    assertNull(tail.findSnapshotBefore(5 * SEGMENT_LENGTH));
+    assertEquals(5, tail.findSnapshotBefore(6 * SEGMENT_LENGTH).getSegmentNumber());
+  }
+
+  @Test
+  void storesSnapshotWithoutCopyingItsState(@TempDir Path directory) {
+    var disk = new FileDisk(directory);
+    Snapshot snapshot = createSnapshot(2, 64 << 20);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    snapshot.storeAsOwn(disk);
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+
+    assertTrue(allocatedBytes < 8 << 20, "allocatedBytes is " + allocatedBytes);
+    byte[] content = disk.readAll(LogFiles.SNAPSHOT_NAMES.getFirst());
+    assertArrayEquals(snapshot.getState(), Snapshot.decode(content).getState());
+  }
+
+  private static Snapshot createSnapshot(int number, int stateLength) {
+    byte[] state = new byte[stateLength];
+    new SplittableRandom(number).nextBytes(state);
+    return new Snapshot(number, number, Snapshot.INITIAL.getLastRecord(), state);
   }
 
   private void appendEntry() {
