@@ -25,6 +25,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [Following the offset between market time and the firms](market-offset.md)
 - [Keeping a gateway's sequence](handed-times.md)
 - [Bursts of a noisy clock](bursts.md)
+- [Dense traffic of a noisy clock](dense-traffic.md)
 
 ## Order entry
 

@@ -1,5 +1,7 @@
 # Bursts of a noisy clock
 
+[Averaging in dense traffic](dense-traffic.md) has replaced the compensation and the rule for pauses that this entry chose. Sparse traffic keeps the running maximum.
+
 ## Problem
 
 [Handing out a gateway's sorted times](handed-times.md) gave the first order of a burst the earliest of its stamps. An honest clock with 500 µs of jitter

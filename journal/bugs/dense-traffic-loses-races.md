@@ -1,6 +1,6 @@
 # A noisy clock with very dense traffic lost races
 
-Fixed in simulation, but not confirmed on real processes. Found by an independent model tester. It was a cost of [the rule for bursts](../bursts.md), which 0.4.0 did not have.
+Found by an independent model tester. It was a cost of [the rule for bursts](../bursts.md), which 0.4.0 did not have.
 
 **Symptom.** The target is 8% of six-way ties. In `BurstRace`, a clock with 500 µs of jitter won 7.8% at 20,000 orders a second, and 1.3% at 40,000. On an overloaded host, one with 200 µs won 4.4% at 16,000.
 
@@ -16,7 +16,19 @@ and one with it 17% of 1,019. That run had 6 mean intervals in place of 14.
 **Cost.** More compensation raises the gain from [a pause before a race](pause-before-race.md). A new threshold offsets that: over 3 to 50 orders per deviation, the largest share fell from 69 to 61%. At 500 µs and 100,000 orders a second it rose from 56 to 61%.
 With a pause of four deviations at 40,000 orders a second, it rose from 26 to 30%.
 
-**Open.** A second model tester ran the fix on real processes, at a load average of 90 to 210 on 32 CPUs. In three runs at a nominal 40,000 orders a second, the noisy clock won 0 to 7.8% of the ties.
+**Second report.** A second model tester ran the fix on real processes, at a load average of 90 to 210 on 32 CPUs. In three runs at a nominal 40,000 orders a second, the noisy clock won 0 to 7.8% of the ties.
 In two of them it won 35 and 44% in the 3 s after its jitter had ended. Neither was traced, and no run was on a quiet host. An earlier run on an overloaded host had a median penalty of 5 ms and won 0.5%; its flags were not recorded.
 
-**Test.** `BurstRaceTest.gatewayWithVeryDenseTrafficWinsItsShare` and `gatewayWithOnOffTrafficWinsItsShare`.
+**Cause.** The compensation was about two deviations, and was right only for the modelled jitter and rate. An underestimated rate shut the clock out. When the jitter ended, the compensation outlasted it,
+and placed exact stamps over 600 µs early.
+
+**Fix.** [Averaging](../dense-traffic.md) needs no compensation. Shares in the second tester's script on real processes, one run each:
+
+| Host | 40,000 orders a second, 8 s | 3,000, 3 s | 40,000, 5 s | The 3 s after the jitter ends |
+|---|---|---|---|---|
+| Quiet | 10.0% of 2,336 | 12.0% of 927 | 8.3% of 1,467 | 16% of 923 |
+| A load average of 140, where the script sent about a quarter of its orders | 5.4% of 629 | 6.5% of 294 | 0 of 248 | 5% of 57 |
+
+On the overloaded host the script ran in short slices, and raced only well inside them. We infer that those slices counted as bursts, whose further orders [are later](../../docs/concepts/fairness.md#bursts); the estimated rate was not recorded.
+
+**Test.** `BurstRaceTest`: `gatewayWithVeryDenseTrafficWinsItsShare`, `gatewayWithOnOffTrafficWinsItsShare` and `exactStampsGainNothingUnderModelOfNoisyClock`.

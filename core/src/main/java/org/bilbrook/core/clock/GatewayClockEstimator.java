@@ -314,9 +314,7 @@ public final class GatewayClockEstimator {
         createHistory());
   }
 
-  /**
-   * The leader compensates a busy gateway with a shape offset, which strict mode must not allow.
-   */
+  /** The leader shifts and rounds a busy gateway's times, which strict mode must not allow. */
   private double estimateSteadyRate(int[] knotsNs) {
     return settings.strictReportedBounds()
         ? 0

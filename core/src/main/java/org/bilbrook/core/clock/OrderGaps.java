@@ -12,8 +12,7 @@ import org.bilbrook.protocol.OrderRecord;
  * <i>delay</i> is the distance by which an earlier time exceeds its own.
  *
  * <p>A <i>pause</i> is a gap that steady traffic with this jitter hardly ever has. One pause would
- * dominate the weighted mean, so pauses count only if they cover most of the time. The leader's
- * sequence rule adds the compensation back to an order that follows one.
+ * dominate the weighted mean, so pauses count only if they cover most of the time.
  */
 public final class OrderGaps {
   private static final double TIME_CONSTANT_NS = 1e9;

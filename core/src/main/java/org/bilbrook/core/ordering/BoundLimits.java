@@ -9,7 +9,7 @@ import org.bilbrook.protocol.Limits;
  * horizon. A pending time is at most {@link #MAX_LATENESS_NS} below the horizon: either it was
  * admitted so, or a batch passed it over, and then it is below the new horizon by at most a penalty
  * and a shape offset. A key is at most a shape offset below its time. The sum is therefore at most
- * 1,000 + 100 + 100 + (840 + 100) = 2,140 ms, and a pause penalty adds 5 ms. See
+ * 1,000 + 100 + 100 + (840 + 100) = 2,140 ms, and rounding adds 3 ms to the first and the last. See
  * journal/declared-bounds.md.
  */
 public final class BoundLimits {
@@ -24,8 +24,8 @@ public final class BoundLimits {
 
   public static final int MAX_PENALTY_NS = 100_000_000;
 
-  /** Limits {@link SequenceRule#pausePenaltyNs()}. */
-  public static final int MAX_PAUSE_PENALTY_NS = 5_000_000;
+  /** Limits {@link SequenceRule#getMaxRoundingNs()}. */
+  public static final int MAX_ROUNDING_NS = 3_000_000;
 
   /** Limits the magnitude of a shape offset plus the neighbour pass's movement bound. */
   public static final int MAX_SHAPE_MOVEMENT_NS = 100_000_000;

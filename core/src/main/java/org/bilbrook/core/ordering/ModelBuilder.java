@@ -50,6 +50,10 @@ public final class ModelBuilder {
 
   private static final int MIN_PENALTY_ERROR_NS = 500;
 
+  // A model is due when a rule's maxLoweringNs is off by this factor, plus this much.
+  private static final long MAX_LOWERING_RATIO = 4;
+  private static final int MIN_LOWERING_ERROR_NS = 2_000;
+
   private final Map<Integer, Residual> residualByGateway = new HashMap<>();
 
   /**
@@ -230,30 +234,27 @@ public final class ModelBuilder {
       Map<Integer, SequenceRule> rules,
       GatewayModel defaultEntry,
       Collection<Residual> all) {
-    var racePenalty = new RacePenalty(entries.values(), defaultEntry);
+    var racePenalty = new RacePenalty(entries, defaultEntry, all);
     for (Residual residual : all) {
       int gatewayId = residual.summary().gatewayId();
       GatewayModel entry = entries.get(gatewayId);
       if (entry != null) {
         int offsetNs = entry.getShapeOffsetNs();
-        SequenceRule rule = racePenalty.createSequenceRule(residual, offsetNs);
-        int penaltyNs =
-            limitEarlyShift(offsetNs, racePenalty.computePenaltyNs(residual, offsetNs), rule);
+        int penaltyNs = limitEarlyShift(offsetNs, racePenalty.computePenaltyNs(residual, offsetNs));
         entries.put(
             gatewayId,
             new GatewayModel(entry.getFlags(), offsetNs, penaltyNs, entry.copyKnotsNs()));
-        rules.put(gatewayId, rule);
+        rules.put(gatewayId, residual.rule());
       }
     }
   }
 
   /**
-   * Returns {@code penaltyNs}, raised until the key of an order after a pause precedes its time by
-   * at most {@link PreparedModel#MAX_EARLY_SHIFT_NS}.
+   * Returns {@code penaltyNs}, raised until an order's key precedes its time by at most {@link
+   * PreparedModel#MAX_EARLY_SHIFT_NS}.
    */
-  private static int limitEarlyShift(int shapeOffsetNs, int penaltyNs, SequenceRule rule) {
-    return Math.max(
-        penaltyNs, shapeOffsetNs - rule.pausePenaltyNs() - PreparedModel.MAX_EARLY_SHIFT_NS);
+  private static int limitEarlyShift(int shapeOffsetNs, int penaltyNs) {
+    return Math.max(penaltyNs, shapeOffsetNs - PreparedModel.MAX_EARLY_SHIFT_NS);
   }
 
   private static GatewayModel createEntry(
@@ -262,7 +263,7 @@ public final class ModelBuilder {
     return new GatewayModel(
         flags,
         shapeOffsetNs,
-        limitEarlyShift(shapeOffsetNs, penaltyNs, SequenceRule.NONE),
+        limitEarlyShift(shapeOffsetNs, penaltyNs),
         shiftKnots(quantilesNs, -shapeOffsetNs));
   }
 
@@ -325,23 +326,27 @@ public final class ModelBuilder {
   private static boolean hasMaterialPenaltyChange(
       Collection<Residual> residuals, PreparedModel current) {
     Model model = current.getModel();
-    var racePenalty = new RacePenalty(model.getEntries().values(), model.getDefaultEntry());
+    var racePenalty = new RacePenalty(model.getEntries(), model.getDefaultEntry(), residuals);
     for (Residual residual : residuals) {
       GatewayModel entry = model.getEntry(residual.summary().gatewayId());
       int offsetNs = entry.getShapeOffsetNs();
-      SequenceRule rule = racePenalty.createSequenceRule(residual, offsetNs);
       int errorNs =
-          limitEarlyShift(offsetNs, racePenalty.computePenaltyNs(residual, offsetNs), rule)
+          limitEarlyShift(offsetNs, racePenalty.computePenaltyNs(residual, offsetNs))
               - entry.getPenaltyNs();
       double maxErrorNs = MAX_PENALTY_ERROR_RATIO * residual.shape().getDeviationNs();
-      // A new leader has the compensations of the logged model, but not its sequence rules.
-      boolean isRuleMissing =
-          !current.getSequenceRules().containsKey(residual.summary().gatewayId())
-              && rule.pausePenaltyNs() > 0;
-      if (isRuleMissing || Math.abs(errorNs) > Math.max(MIN_PENALTY_ERROR_NS, maxErrorNs)) {
+      if (hasMaterialRuleChange(residual, current)
+          || Math.abs(errorNs) > Math.max(MIN_PENALTY_ERROR_NS, maxErrorNs)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A new leader has the logged model, but not its sequence rules. */
+  private static boolean hasMaterialRuleChange(Residual residual, PreparedModel current) {
+    int currentNs = current.getSequenceRule(residual.summary().gatewayId()).maxLoweringNs();
+    int nextNs = residual.rule().maxLoweringNs();
+    return Math.max(currentNs, nextNs)
+        > MAX_LOWERING_RATIO * Math.min(currentNs, nextNs) + MIN_LOWERING_ERROR_NS;
   }
 }

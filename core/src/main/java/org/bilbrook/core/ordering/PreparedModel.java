@@ -131,7 +131,7 @@ public final class PreparedModel {
    * {@link Model}, and only the result of a {@link ModelBuilder} has any.
    */
   public SequenceRule getSequenceRule(int gatewayId) {
-    return sequenceRules.getOrDefault(gatewayId, SequenceRule.NONE);
+    return sequenceRules.getOrDefault(gatewayId, SequenceRule.RUNNING_MAXIMUM);
   }
 
   Map<Integer, SequenceRule> getSequenceRules() {
@@ -147,8 +147,8 @@ public final class PreparedModel {
   }
 
   /**
-   * Returns how far the horizon must trail the closed slots; not negative. A larger shift only
-   * compensates the delay of the {@link SequenceRule}, which keeps its keys above the horizon.
+   * Returns how far the horizon must trail the closed slots; not negative. A key below the horizon,
+   * as after a change of the model, is clamped to it.
    */
   public int getMaxEarlyShiftNs() {
     return maxEarlyShiftNs;

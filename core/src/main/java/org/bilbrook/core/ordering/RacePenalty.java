@@ -2,7 +2,9 @@ package org.bilbrook.core.ordering;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.protocol.GatewayModel;
 
@@ -37,9 +39,8 @@ final class RacePenalty {
   /** Where a slew is followed precisely, two deviations would lose nearly every close race. */
   private static final int WAIVED_SLEW_PENALTY_NS = 14_000;
 
-  // A pause is a gap of this many deviations of the jitter, plus this many mean order intervals.
-  private static final double PAUSE_DEVIATION_COUNT = 1;
-  private static final double PAUSE_INTERVAL_COUNT = 2;
+  /** Under an averaging rule, a burst advances its first order by about this many deviations. */
+  private static final double BURST_GAIN_DEVIATION_COUNT = 0.125;
 
   /** The earliest of the other gateways' residuals in a race. */
   private record Competitor(Shape shape, int medianNs) {
@@ -52,9 +53,18 @@ final class RacePenalty {
   private final Competitor competitor;
   private final Competitor jitterCompetitor;
 
-  /** Creates a calculator for races against those of {@code entries} that are not wide. */
-  RacePenalty(Collection<GatewayModel> entries, GatewayModel defaultEntry) {
-    List<GatewayModel> narrowEntries = entries.stream().filter(RacePenalty::isNarrow).toList();
+  /**
+   * Creates a calculator for races against those of {@code entries} that are not wide. A clock with
+   * rounded times counts as wide, whatever its entry.
+   */
+  RacePenalty(
+      Map<Integer, GatewayModel> entries, GatewayModel defaultEntry, Collection<Residual> all) {
+    Map<Integer, GatewayModel> unroundedEntries = new HashMap<>(entries);
+    all.stream()
+        .filter(residual -> residual.rule().resolutionNs() > 0)
+        .forEach(residual -> unroundedEntries.remove(residual.summary().gatewayId()));
+    List<GatewayModel> narrowEntries =
+        unroundedEntries.values().stream().filter(RacePenalty::isNarrow).toList();
     List<GatewayModel> competitors =
         narrowEntries.isEmpty() ? List.of(defaultEntry) : narrowEntries;
     int[] pooledNs = new int[competitors.size() * Shape.BIN_COUNT];
@@ -80,41 +90,27 @@ final class RacePenalty {
       return 0;
     }
     double penaltyNs =
-        computeJitterPenaltyNs(residual, residual.jitterNs(), shapeOffsetNs)
+        computeJitterPenaltyNs(residual, shapeOffsetNs)
             + Math.max(0, 2.0 * summary.slewDeviationNs() - WAIVED_SLEW_PENALTY_NS)
             + Math.max(0, summary.backdatingExcessNs());
     return (int) Math.min(BoundLimits.MAX_PENALTY_NS, Math.round(penaltyNs));
   }
 
-  /** Returns the rule that places an order after a pause as an idle gateway's would be placed. */
-  SequenceRule createSequenceRule(Residual residual, int shapeOffsetNs) {
-    int[] isolatedNs = residual.isolatedJitterNs();
-    if (Arrays.equals(isolatedNs, residual.jitterNs())) {
-      return SequenceRule.NONE;
-    }
-    double compensationNs =
-        Math.max(
-            residual.jitterNs()[Shape.MEDIAN_INDEX] - isolatedNs[Shape.MEDIAN_INDEX],
-            computeJitterPenaltyNs(residual, isolatedNs, shapeOffsetNs)
-                - computeJitterPenaltyNs(residual, residual.jitterNs(), shapeOffsetNs));
-    double minPauseNs =
-        PAUSE_DEVIATION_COUNT * new Shape(isolatedNs).getDeviationNs()
-            + PAUSE_INTERVAL_COUNT * 1e9 / residual.getRate();
-    return compensationNs < WAIVED_JITTER_PENALTY_NS
-        ? SequenceRule.NONE
-        : new SequenceRule(
-            (int) minPauseNs, (int) Math.min(compensationNs, BoundLimits.MAX_PAUSE_PENALTY_NS));
-  }
-
-  private double computeJitterPenaltyNs(Residual residual, int[] jitterNs, int shapeOffsetNs) {
+  /** A firm can isolate its racing order, so its other traffic does not lower the penalty. */
+  private double computeJitterPenaltyNs(Residual residual, int shapeOffsetNs) {
+    int[] jitterNs = residual.isolatedJitterNs();
     var jitter = new Shape(jitterNs);
     int medianNs = jitterNs[Shape.MEDIAN_INDEX] - shapeOffsetNs;
+    double burstGainNs =
+        Math.min(
+            BURST_GAIN_DEVIATION_COUNT * jitter.getDeviationNs(),
+            residual.rule().maxLoweringNs() / 8.0);
     double narrowNs =
         jitterCompetitor.computePenaltyNs(jitter, medianNs, MAX_JITTER_SHARE)
+            + burstGainNs
             - WAIVED_JITTER_PENALTY_NS;
     double wideNs = competitor.computePenaltyNs(jitter, medianNs, 1.0 / RACE_SIZE);
-    int[] knotsNs = residual.summary().jitterKnotsNs();
-    double deviationNs = estimateDeviationNs(knotsNs[1], knotsNs[Shape.BIN_COUNT - 1]);
+    double deviationNs = estimateDeviationNs(jitterNs[1], jitterNs[Shape.BIN_COUNT - 1]);
     double weight = Math.min(1, Math.pow(deviationNs / WIDE_DEVIATION_NS, 2));
     return Math.max(0, narrowNs + weight * (wideNs - narrowNs));
   }

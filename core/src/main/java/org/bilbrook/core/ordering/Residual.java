@@ -9,30 +9,42 @@ import org.bilbrook.protocol.Model;
 /**
  * The distribution of a gateway's reassigned time minus true time, before any shape offset.
  *
- * @param jitterNs the quantiles without the error of the correction
- * @param isolatedJitterNs the same for an order that no other closely precedes
+ * @param isolatedJitterNs the quantiles for an order that is close to no other, without the error
+ *     of the correction
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
 record Residual(
-    ClockSummary summary, int[] quantilesNs, Shape shape, int[] jitterNs, int[] isolatedJitterNs) {
+    ClockSummary summary,
+    int[] quantilesNs,
+    Shape shape,
+    SequenceRule rule,
+    int[] isolatedJitterNs) {
   static Residual deriveFrom(ClockSummary summary, Model model) {
     // A gateway beyond the window has no accepted orders, and its shape must not affect the solve.
     // A degraded one keeps its shape and penalty, because its next frame can be in range.
     if (summary.status().isBeyondWindow() && !summary.underlyingStatus().isDegraded()) {
       int[] defaultNs = getQuantiles(model.getDefaultEntry());
       int[] noJitterNs = ResidualQuantiles.roundKnots(i -> 0);
-      return new Residual(summary, defaultNs, new Shape(defaultNs), noJitterNs, noJitterNs);
+      return new Residual(
+          summary, defaultNs, new Shape(defaultNs), SequenceRule.RUNNING_MAXIMUM, noJitterNs);
     }
-    // A compensation moves times beyond their reports, as a penalty does.
-    double ordersPerSecond = summary.isPenaltyWaived() ? 0 : summary.ordersPerSecond();
-    int[] jitterNs = ResidualQuantiles.reassignJitter(summary.jitterKnotsNs(), ordersPerSecond);
-    int[] quantilesNs = ResidualQuantiles.addOffsetError(jitterNs, summary.offsetDeviationNs());
+    // Rounding and a shape offset move times beyond their reports, as a penalty does.
+    double ordersPerSecond =
+        summary.isPenaltyWaived() || !Double.isFinite(summary.ordersPerSecond())
+            ? 0
+            : summary.ordersPerSecond();
+    int[] jitterNs = ResidualQuantiles.limitJitter(summary.jitterKnotsNs());
+    var rule = SequenceRule.selectRule(new Shape(jitterNs).getDeviationNs(), ordersPerSecond);
+    int[] quantilesNs =
+        ResidualQuantiles.addOffsetError(
+            ResidualQuantiles.reassignJitter(jitterNs, ordersPerSecond, rule),
+            summary.offsetDeviationNs());
     return new Residual(
         summary,
         quantilesNs,
         new Shape(quantilesNs),
-        jitterNs,
-        ResidualQuantiles.reassignJitter(summary.jitterKnotsNs(), 0));
+        rule,
+        ResidualQuantiles.addRoundingError(jitterNs, rule));
   }
 
   /** Returns the quantiles of an entry's residual before its shape offset is subtracted. */

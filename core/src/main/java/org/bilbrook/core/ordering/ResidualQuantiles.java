@@ -9,10 +9,10 @@ import org.apache.commons.math3.distribution.NormalDistribution;
 /**
  * Derives the distribution of a gateway's published time minus true time.
  *
- * <p>The {@link SequenceRule} raises a time to that of the gateway's previous order. An order's
- * time is therefore at most {@code r} after its true time when its own stamp and every earlier
- * order's are. For Poisson arrivals, the number of earlier orders stamped after that instant is a
- * Poisson variable, so the distribution has a closed form. See journal/bursts.md.
+ * <p>Under a running maximum, an order's time is at most {@code r} after its true time when its own
+ * stamp and every earlier order's are. For Poisson arrivals, the number of earlier orders stamped
+ * after that instant is a Poisson variable, so the distribution has a closed form. That of {@link
+ * IsotonicTimes} has none, and is fitted to simulations. See journal/dense-traffic.md.
  */
 final class ResidualQuantiles {
   /** Outer knots at this tail probability give a normal distribution's outer bins their mean. */
@@ -51,29 +51,69 @@ final class ResidualQuantiles {
     return roundKnots(i -> NORMAL_QUANTILES[i] * deviationNs);
   }
 
+  /** Returns {@code jitterKnotsNs} within the limits of a model. */
+  static int[] limitJitter(int[] jitterKnotsNs) {
+    return roundKnots(i -> Math.max(-MAX_JITTER_NS, Math.min(MAX_JITTER_NS, jitterKnotsNs[i])));
+  }
+
   /**
-   * Returns the knots of the reassigned jitter.
+   * Returns the knots of the error that {@code rule} leaves of {@code jitterNs}.
    *
    * @param arrivalsPerSecond rate of distinct clock readings; a basket of orders counts once
    */
-  static int[] reassignJitter(int[] jitterKnotsNs, double arrivalsPerSecond) {
-    int[] jitterNs =
-        roundKnots(i -> Math.max(-MAX_JITTER_NS, Math.min(MAX_JITTER_NS, jitterKnotsNs[i])));
-    return computeReassignedQuantiles(jitterNs, arrivalsPerSecond / 1e9);
+  static int[] reassignJitter(int[] jitterNs, double arrivalsPerSecond, SequenceRule rule) {
+    int[] raisedNs = computeRaisedQuantiles(jitterNs, arrivalsPerSecond / 1e9);
+    if (!rule.isAveraging()) {
+      return raisedNs;
+    }
+    var jitter = new Shape(jitterNs);
+    double deviationNs = jitter.getDeviationNs();
+    double density = arrivalsPerSecond / 1e9 * deviationNs;
+    double scale = estimateIsotonicScale(density);
+    double meanNs = jitterNs[Shape.MEDIAN_INDEX] + jitter.getMeanNs();
+    // The share of the running maximum's delay that the limit on lowering leaves.
+    double raisedShare = Math.exp(-2.5 * rule.maxLoweringNs() / deviationNs);
+    int[] averagedNs =
+        roundKnots(
+            i -> {
+              // A mean of several stamps approaches a normal distribution.
+              double normalNs = NORMAL_QUANTILES[i] * deviationNs;
+              double isotonicNs =
+                  meanNs + scale * (normalNs + scale * scale * (jitterNs[i] - meanNs - normalNs));
+              return isotonicNs + raisedShare * (raisedNs[i] - isotonicNs);
+            });
+    return addRoundingError(averagedNs, rule);
+  }
+
+  /** Returns the deviation of isotonic times over that of their stamps. */
+  static double estimateIsotonicScale(double ordersPerDeviation) {
+    return 1 / Math.cbrt(1 + 1.5 * ordersPerDeviation);
+  }
+
+  /** Returns {@code knotsNs} plus the uniform error of the rule's rounding. */
+  static int[] addRoundingError(int[] knotsNs, SequenceRule rule) {
+    return rule.resolutionNs() == 0
+        ? knotsNs
+        : addSymmetricError(
+            knotsNs, roundKnots(i -> rule.resolutionNs() * ((double) i / Shape.BIN_COUNT - 0.5)));
   }
 
   /** Returns the knots of the reassigned jitter plus a normal error of the learned offset. */
   static int[] addOffsetError(int[] reassignedNs, int offsetDeviationNs) {
-    Shape reassigned = new Shape(reassignedNs);
     int deviationNs =
         Math.max(MIN_OFFSET_DEVIATION_NS, Math.min(MAX_OFFSET_DEVIATION_NS, offsetDeviationNs));
-    Shape offsetError = new Shape(computeNormalQuantiles(deviationNs));
-    int[] knotsNs =
+    return addSymmetricError(reassignedNs, computeNormalQuantiles(deviationNs));
+  }
+
+  private static int[] addSymmetricError(int[] knotsNs, int[] errorKnotsNs) {
+    var shape = new Shape(knotsNs);
+    var error = new Shape(errorKnotsNs);
+    int[] sumNs =
         roundKnots(
             i ->
-                reassignedNs[Shape.MEDIAN_INDEX]
-                    + reassigned.getDifferenceQuantileNs(offsetError, getKnotProbability(i)));
-    return preserveSymmetry(reassignedNs, knotsNs);
+                knotsNs[Shape.MEDIAN_INDEX]
+                    + shape.getDifferenceQuantileNs(error, getKnotProbability(i)));
+    return preserveSymmetry(knotsNs, sumNs);
   }
 
   /** Rounding must not give symmetric jitter an offset: strict_reported_bounds relies on that. */
@@ -98,13 +138,13 @@ final class ResidualQuantiles {
     return knotsNs;
   }
 
-  private static int[] computeReassignedQuantiles(int[] jitterNs, double arrivalsPerNs) {
+  private static int[] computeRaisedQuantiles(int[] jitterNs, double arrivalsPerNs) {
     Shape jitter = new Shape(jitterNs);
     if (!Double.isFinite(arrivalsPerNs)
         || arrivalsPerNs * jitter.getDeviationNs() < MIN_ARRIVAL_DENSITY) {
       return jitterNs;
     }
-    DoubleUnaryOperator distribution = r -> computeReassignedProbability(jitter, arrivalsPerNs, r);
+    DoubleUnaryOperator distribution = r -> computeRaisedProbability(jitter, arrivalsPerNs, r);
     double lowNs = findQuantileByBisection(distribution, jitter, TAIL_PROBABILITY);
     double highNs = findQuantileByBisection(distribution, jitter, 1 - TAIL_PROBABILITY);
     double stepNs = (highNs - lowNs) / GRID_SIZE;
@@ -145,7 +185,7 @@ final class ResidualQuantiles {
   }
 
   /** Returns {@code P(J <= r) exp(-rate * E[max(J - r, 0)])} for the jitter J. */
-  private static double computeReassignedProbability(
+  private static double computeRaisedProbability(
       Shape jitter, double arrivalsPerNs, double residualNs) {
     double excessNs = jitter.getExpectedShortfallNs(residualNs) - residualNs + jitter.getMeanNs();
     return jitter.getProbabilityBelow(residualNs)

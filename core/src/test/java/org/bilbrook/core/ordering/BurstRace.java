@@ -58,12 +58,14 @@ record BurstRace(
         new WorkerClocks(0, ClockSettings.DEFAULTS).createEstimator(0, 0);
     var builder = new ModelBuilder();
     PreparedModel model = PreparedModel.createInitial();
-    long previousNs = SequenceRule.NO_TIME_NS;
+    var sequence = new IsotonicTimes();
+    long lastTimeNs = SequenceRule.NO_TIME_NS;
     int winCount = 0;
     int earlyCount = 0;
     for (int race = -WARM_UP_RACE_COUNT; race < RACE_COUNT; race++) {
       long raceNs = START_NS + race * RACE_INTERVAL_NS;
       LongArrayList trueTimesNs = drawTrueTimesNs(random, raceNs);
+      long racingTimeNs = 0;
       int index = 0;
       for (long frameNs = raceNs;
           frameNs < raceNs + RACE_INTERVAL_NS;
@@ -76,14 +78,22 @@ record BurstRace(
           long stampNs = drawStampNs(random, trueTimesNs.getLong(index));
           estimator.observeOrders(1, endNs, endNs);
           estimator.getOrderGaps().addTime(stampNs);
-          previousNs = model.getSequenceRule(0).assignTimeNs(previousNs, stampNs);
-          if (index == 0 && race >= 0) {
-            long errorNs = previousNs - model.getShapeOffsetNs(0) - raceNs;
-            winCount += errorNs + model.getPenaltyNs(0) < drawMinCompetitorNs(random) ? 1 : 0;
-            earlyCount +=
-                errorNs < model.getModel().getEntry(0).getKnotNs(Shape.MEDIAN_INDEX) ? 1 : 0;
+          if (!sequence.getRule().equals(model.getSequenceRule(0))) {
+            sequence.restartSequence(model.getSequenceRule(0), lastTimeNs);
+          }
+          sequence.addStamp(stampNs);
+          int firstChangedIndex = Math.max(0, index + 1 - sequence.startReading());
+          for (int changedIndex = index; changedIndex >= firstChangedIndex; changedIndex--) {
+            long timeNs = sequence.readPreviousTimeNs();
+            lastTimeNs = changedIndex == index ? timeNs : lastTimeNs;
+            racingTimeNs = changedIndex == 0 ? timeNs : racingTimeNs;
           }
         }
+      }
+      if (race >= 0) {
+        long errorNs = racingTimeNs - model.getShapeOffsetNs(0) - raceNs;
+        winCount += errorNs + model.getPenaltyNs(0) < drawMinCompetitorNs(random) ? 1 : 0;
+        earlyCount += errorNs < model.getModel().getEntry(0).getKnotNs(Shape.MEDIAN_INDEX) ? 1 : 0;
       }
       if (race % RACES_PER_MODEL == 0) {
         model = builder.buildModel(model, createSummaries(estimator.createSummary())).orElse(model);

@@ -3,8 +3,12 @@ package org.bilbrook.core.ordering;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.bilbrook.transport.ExpectedFailure;
-import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.bilbrook.core.clock.ClockStatus;
+import org.bilbrook.core.clock.ClockSummary;
+import org.bilbrook.core.clock.PathEvidence;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,9 +86,42 @@ class BurstRaceTest {
     gatewayWithOnOffTrafficWinsItsShare(500, ordersPerSecond, 1, 0, 0);
   }
 
-  @Test
-  @ExpectedFailure("journal/bugs/pause-before-race.md")
-  void busyGatewayGainsNothingByShortPauseBeforeRace() {
-    busyGatewayGainsNothingByPausingBeforeRace(500, 6000, 1000);
+  @ParameterizedTest
+  @CsvSource({
+    "500, 6000, 1000, 1",
+    "500, 6000, 1000, 100",
+    "500, 40000, 1000, 1",
+    "500, 40000, 1500, 100",
+    "500, 100000, 1000, 1",
+    "50, 60000, 100, 1",
+    "50, 60000, 150, 100"
+  })
+  void busyGatewayWinsLimitedShareAfterShortPause(
+      double jitterUs, double ordersPerSecond, double pauseUs, int burstLength) {
+    BurstRace.Result result =
+        new BurstRace(jitterUs, burstLength, 0, ordersPerSecond, pauseUs).runRaces(SEED);
+
+    assertTrue(result.winShare() <= 0.3, result.toString());
+  }
+
+  /** The model follows a change of the jitter only after seconds. */
+  @ParameterizedTest
+  @ValueSource(doubles = {400, 1_000, 6_000, 40_000})
+  void exactStampsGainNothingUnderModelOfNoisyClock(double ordersPerSecond) {
+    int[] knotsNs = ResidualQuantiles.computeNormalQuantiles(500_000);
+    var summary =
+        new ClockSummary(0, ClockStatus.HEALTHY, knotsNs, 0, ordersPerSecond, 0, PathEvidence.NONE);
+    PreparedModel model =
+        new ModelBuilder()
+            .buildModel(PreparedModel.createInitial(), List.of(summary))
+            .orElseThrow();
+    long[] stampsNs = LongStream.range(0, 10_000).map(index -> 25_013 * index).toArray();
+
+    long[] timesNs = IsotonicTimesTest.assignTimesNs(model.getSequenceRule(0), 1, stampsNs);
+
+    int shiftNs = model.getPenaltyNs(0) - model.getShapeOffsetNs(0);
+    long earlyCount =
+        IntStream.range(0, timesNs.length).filter(i -> timesNs[i] + shiftNs < stampsNs[i]).count();
+    assertTrue(earlyCount <= timesNs.length / 6, "earlyCount " + earlyCount);
   }
 }

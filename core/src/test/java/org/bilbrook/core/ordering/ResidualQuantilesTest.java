@@ -17,20 +17,21 @@ class ResidualQuantilesTest {
     double ordersPerSecond = Math.pow(10, random.nextDouble(2, 6));
     int offsetDeviationNs = random.nextInt(300, 5_000);
     double[] trueTimesNs = new double[ORDER_COUNT];
-    double[] residualsNs = new double[ORDER_COUNT];
+    long[] stampsNs = new long[ORDER_COUNT];
     for (int i = 1; i < ORDER_COUNT; i++) {
       trueTimesNs[i] = trueTimesNs[i - 1] + random.nextExponential() * 1e9 / ordersPerSecond;
-      residualsNs[i] =
-          Math.max(
-              residualsNs[i - 1], trueTimesNs[i] + TestClocks.drawValueNs(random, jitterKnotsNs));
+      stampsNs[i] = Math.round(trueTimesNs[i] + TestClocks.drawValueNs(random, jitterKnotsNs));
     }
-    for (int i = 0; i < ORDER_COUNT; i++) {
-      residualsNs[i] += random.nextGaussian() * offsetDeviationNs - trueTimesNs[i];
-    }
+    var rule = SequenceRule.selectRule(new Shape(jitterKnotsNs).getDeviationNs(), ordersPerSecond);
+    long[] timesNs = IsotonicTimesTest.assignTimesNs(rule, 10, stampsNs);
+    double[] residualsNs = new double[ORDER_COUNT];
+    Arrays.setAll(
+        residualsNs, i -> timesNs[i] + random.nextGaussian() * offsetDeviationNs - trueTimesNs[i]);
 
     int[] knotsNs =
         ResidualQuantiles.addOffsetError(
-            ResidualQuantiles.reassignJitter(jitterKnotsNs, ordersPerSecond), offsetDeviationNs);
+            ResidualQuantiles.reassignJitter(jitterKnotsNs, ordersPerSecond, rule),
+            offsetDeviationNs);
 
     for (int i = 0; i < knotsNs.length; i++) {
       int knotNs = knotsNs[i];

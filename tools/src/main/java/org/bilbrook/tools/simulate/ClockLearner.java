@@ -13,6 +13,7 @@ import org.bilbrook.core.clock.MarketFit;
 import org.bilbrook.core.clock.MarketSlewTracker;
 import org.bilbrook.core.clock.Probe;
 import org.bilbrook.core.clock.WorkerClocks;
+import org.bilbrook.core.ordering.IsotonicTimes;
 import org.bilbrook.core.ordering.ModelBuilder;
 import org.bilbrook.core.ordering.PreparedModel;
 import org.bilbrook.core.ordering.SequenceRule;
@@ -27,8 +28,9 @@ final class ClockLearner {
   private final ClockStatus[] modelledStatuses;
   private final Set<Integer> referenceIds;
   private final long[] floorsNs;
-  private final long[] lastTimesNs;
-  private final long[] lastBoundsNs;
+  private final IsotonicTimes[] sequences;
+  private final long[] maxTimesNs;
+  private final long[] maxTimeBoundsNs;
   private final ModelBuilder builder = new ModelBuilder();
   private final MarketSlewTracker slewTracker = new MarketSlewTracker();
   private final LongArrayList timesNs = new LongArrayList();
@@ -52,8 +54,10 @@ final class ClockLearner {
     Arrays.setAll(estimators, this::createEstimator);
     modelledStatuses = new ClockStatus[gatewayCount];
     floorsNs = new long[gatewayCount];
-    lastTimesNs = new long[gatewayCount];
-    lastBoundsNs = new long[gatewayCount];
+    sequences = new IsotonicTimes[gatewayCount];
+    Arrays.setAll(sequences, _ -> new IsotonicTimes());
+    maxTimesNs = new long[gatewayCount];
+    maxTimeBoundsNs = new long[gatewayCount];
   }
 
   /** Replaces the gateway's estimator with one that resumes from its summary, as a logon does. */
@@ -94,19 +98,40 @@ final class ClockLearner {
     floorsNs[gatewayId] = estimator.getStatus().isBeyondWindow() ? 0 : estimator.getWatermarkNs();
     long correctionNs = estimator.getCorrectionNs();
     SequenceRule rule = model.getSequenceRule(gatewayId);
-    long boundNs = estimator.getBoundNs() + rule.pausePenaltyNs();
+    IsotonicTimes sequence = sequences[gatewayId];
+    if (!rule.equals(sequence.getRule())) {
+      sequence.restartSequence(rule, maxTimesNs[gatewayId]);
+    }
     for (int index = firstIndex; index < window.getCount(); index++) {
       long timeNs = window.stampsNs.getLong(index) - correctionNs;
       long floorShiftNs = Math.max(0, floorNs - timeNs);
+      long boundNs = estimator.getBoundNs() + rule.getMaxRoundingNs() + floorShiftNs;
       estimator.getOrderGaps().addTime(timeNs);
-      timesNs.addLong(timeNs + floorShiftNs);
-      long assignedNs = rule.assignTimeNs(lastTimesNs[gatewayId], timeNs + floorShiftNs);
-      if (assignedNs > lastTimesNs[gatewayId]) {
-        lastTimesNs[gatewayId] = assignedNs;
-        lastBoundsNs[gatewayId] = boundNs + floorShiftNs;
+      timeNs += floorShiftNs;
+      timesNs.addLong(timeNs);
+      assignedTimesNs.addLong(timeNs);
+      boundsNs.addLong(0);
+      sequence.addStamp(timeNs);
+      copyChangedTimes(sequence, window, index, boundNs);
+      timeNs = Math.max(timeNs, assignedTimesNs.getLong(index));
+      if (timeNs > maxTimesNs[gatewayId]) {
+        maxTimesNs[gatewayId] = timeNs;
+        maxTimeBoundsNs[gatewayId] = boundNs;
       }
-      assignedTimesNs.addLong(assignedNs);
-      boundsNs.addLong(Math.max(boundNs + floorShiftNs, lastBoundsNs[gatewayId]));
+      boundsNs.setLong(index, Math.max(boundNs, maxTimeBoundsNs[gatewayId]));
+    }
+  }
+
+  /** A gateway's orders are consecutive in the window. Those of earlier windows are final. */
+  private void copyChangedTimes(
+      IsotonicTimes sequence, OrderWindow window, int lastIndex, long boundNs) {
+    int gatewayId = window.gatewayIds.getInt(lastIndex);
+    int firstIndex = Math.max(0, lastIndex + 1 - sequence.startReading());
+    for (int index = lastIndex;
+        index >= firstIndex && window.gatewayIds.getInt(index) == gatewayId;
+        index--) {
+      assignedTimesNs.setLong(index, sequence.readPreviousTimeNs());
+      boundsNs.setLong(index, Math.max(boundsNs.getLong(index), boundNs));
     }
   }
 

@@ -29,7 +29,8 @@ final class GatewayQueue {
   /** Includes the confirmations of earlier clients, which must not be logged. */
   private long maxConfirmedSequence;
 
-  // The time of the last queued order, and the bound of the run that it came from.
+  // The latest time of a queued order, before or after the rule, and the bound of the run that it
+  // came from.
   private long lastTimeNs = SequenceRule.NO_TIME_NS;
   private int lastTimeBoundNs;
 
@@ -108,7 +109,7 @@ final class GatewayQueue {
    * Records a run's times, and returns their bound.
    *
    * @param minTimeNs the earliest time before the {@link SequenceRule}
-   * @param maxTimeNs the last time after it
+   * @param maxTimeNs the latest time before or after it
    */
   int recordTimes(long minTimeNs, long maxTimeNs, int boundNs) {
     int runBoundNs = minTimeNs < lastTimeNs ? Math.max(boundNs, lastTimeBoundNs) : boundNs;

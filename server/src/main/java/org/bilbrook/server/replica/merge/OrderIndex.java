@@ -48,6 +48,10 @@ final class OrderIndex {
     LONGS.set(bytes, offset + Long.BYTES, descriptor);
   }
 
+  static void setTimeNs(byte[] bytes, int offset, long timeNs) {
+    LONGS.set(bytes, offset, timeNs);
+  }
+
   static long getTimeNs(byte[] bytes, int offset) {
     return (long) LONGS.get(bytes, offset);
   }

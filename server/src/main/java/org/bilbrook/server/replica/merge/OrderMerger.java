@@ -9,7 +9,6 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayQueue;
 import org.bilbrook.core.ordering.PreparedModel;
-import org.bilbrook.core.ordering.SequenceRule;
 import org.bilbrook.protocol.BatchWriter;
 import org.bilbrook.protocol.FormatException;
 import org.bilbrook.protocol.Limits;
@@ -52,7 +51,6 @@ public final class OrderMerger {
   private final GatewayQueue[] queues = new GatewayQueue[Limits.MAX_GATEWAY_COUNT];
   private final int[] movementsNs = new int[Limits.MAX_GATEWAY_COUNT];
   private final int[] penaltiesNs = new int[Limits.MAX_GATEWAY_COUNT];
-  private final SequenceRule[] sequenceRules = new SequenceRule[Limits.MAX_GATEWAY_COUNT];
   private final int[] listedGatewayIds = new int[Limits.MAX_GATEWAY_COUNT];
   private final IntArrayQueue endedGatewayIds = new IntArrayQueue(-1);
   private final BitSet unloggedConfirmationGatewayIds = new BitSet();
@@ -62,6 +60,7 @@ public final class OrderMerger {
   private final BatchWriter batch = new BatchWriter();
   private final ResultLabeler labeler;
   private final PendingTimes times;
+  private final TimeAssigner timeAssigner;
   private final PendingResults results;
   private final ExpandableArrayBuffer events = new ExpandableArrayBuffer();
   private EventSource eventSource = (_, _, _, _) -> 0;
@@ -89,6 +88,7 @@ public final class OrderMerger {
     this.labeler = labeler;
     results = new PendingResults(runs, labeler);
     this.times = new PendingTimes(horizonNs, runs, seedSource);
+    timeAssigner = new TimeAssigner(runs, scanner, times);
     // Created together, so that they are neighbours in memory.
     Arrays.setAll(queues, id -> new GatewayQueue(id, committedGatewaySequences.applyAsLong(id)));
     this.model = model.prepared();
@@ -111,7 +111,7 @@ public final class OrderMerger {
     times.setModel(model);
     Arrays.setAll(penaltiesNs, model::getPenaltyNs);
     maxPenaltyNs = Arrays.stream(penaltiesNs).max().orElseThrow();
-    Arrays.setAll(sequenceRules, model::getSequenceRule);
+    timeAssigner.setModel(model);
     Arrays.setAll(
         movementsNs,
         id ->
@@ -484,19 +484,7 @@ public final class OrderMerger {
     int offset = scanner.getFirstNewOffset();
     runs.addRecords(run, count * OrderIndex.ENTRY_LENGTH, header.buffer(), offset, limit - offset);
     run.baseStampNs = header.baseStampNs();
-    long baseTimeNs = run.baseStampNs - header.correctionNs();
-    SequenceRule rule = sequenceRules[run.gatewayId];
-    long minTimeNs = baseTimeNs + scanner.getMinNewTimeOffsetNs();
-    long timeNs = queue.startTimes(minTimeNs);
-    long[] descriptors = scanner.getDescriptors();
-    byte[] bytes = runs.getBytes();
-    int indexOffset = runs.getOffset(run);
-    for (int i = 0; i < count; i++) {
-      timeNs = rule.assignTimeNs(timeNs, baseTimeNs + OrderIndex.getTimeOffsetNs(descriptors[i]));
-      OrderIndex.writeEntry(
-          bytes, indexOffset + i * OrderIndex.ENTRY_LENGTH, timeNs, descriptors[i]);
-    }
-    run.boundNs = queue.recordTimes(minTimeNs, timeNs, header.boundNs() + rule.pausePenaltyNs());
+    timeAssigner.assignTimes(run, queue, run.baseStampNs - header.correctionNs(), header.boundNs());
     times.addRun(run);
     return run;
   }

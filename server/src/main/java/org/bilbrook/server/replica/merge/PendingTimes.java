@@ -100,6 +100,15 @@ public final class PendingTimes {
     }
   }
 
+  /** Returns whether {@code run} is its gateway's first, and then reads its first time again. */
+  boolean tryRefreshHeadTime(Run run) {
+    if (!run.equals(headRuns[run.gatewayId])) {
+      return false;
+    }
+    setHeadRun(run.gatewayId, run);
+    return true;
+  }
+
   void removeGateway(int gatewayId) {
     for (Run run = headRuns[gatewayId]; run != null; run = run.next) {
       count -= run.queuedCount;

@@ -38,6 +38,9 @@ final class Run {
   /** The gateway's next run. */
   @Nullable Run next;
 
+  /** The gateway's previous run of orders. Valid while it is pending, under one averaging rule. */
+  @Nullable Run previous;
+
   /** Ends the run, so that its fragment need not be retained for it. */
   void finishRun() {
     undecidedCount = 0;
