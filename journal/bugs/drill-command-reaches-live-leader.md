@@ -1,6 +1,6 @@
 # A drill's command reached the live leader
 
-Partly fixed. Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
+Fixed. Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
 
 **Symptom.** The drill's cluster file still had the address of the live leader, and that replica's copy was not started. The drill's `status` showed the live nodes, and its `halt` halted the live market.
 
@@ -11,7 +11,18 @@ A [first rule](drill-replica-takes-live-identity.md) counted only an answer with
 **Fix.** A replica's health reply also names the history of its log, and one of another history contradicts the leader. A moved replica that is only starting has the leader's history, or none.
 The refusal first said "has epoch X, but the nodes of the cluster file have [X]"; it now names the other history (`namesExcludedEpochAsReasonToIgnoreLeader`).
 
-**Open.** If no replica of the drill answers within 2 s, its file equals an outdated file of the live cluster, and the command reaches the live leader.
-In a second model tester's run the drill's `halt` was refused, but its `status` had shown the live leader just before. That was not traced.
+**Second fix.** While no replica of the drill answered, the command still reached the live leader. A live follower's address in the file led there too, since the command adopted that follower's view.
+That may be why a second model tester's `status` showed the live leader just before its `halt` was refused; it was not traced.
+Now a command uses a node's view or leadership only if the file is recognized. Either at least half of its replicas are at addresses that the node has in its topology or its own cluster file, or one of the others answers with the same history.
 
-**Test.** `LeaderSearchTest.ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses`. `ignoresLiveLeaderIfNoReplicaOfDrillReportsItsHealth` is an expected failure.
+| Option | Verdict |
+|---|---|
+| Refuse every file in which most addresses differ from the topology | After two replicas have moved, `halt` would fail with the file that the unmoved nodes still use (`MovedNodeTest`) |
+| Log each member's former addresses | A format change, which knows nothing of the moves under 0.4.0 |
+| **Also accept the addresses in a member's own file** | A refusal means that the member has a newer file, which the operator can copy |
+
+**Cost.** A file in which most replicas' addresses are outdated is refused once the remaining nodes have started with newer files. The error says to update it.
+
+**Limit.** A drill on the former hosts whose replicas are all stopped can have exactly the file of a live node. Its commands then reach the live cluster, as those with that node's file must.
+
+**Tests.** In `LeaderSearchTest`: `ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses`, `ignoresLiveLeaderIfNoReplicaOfDrillReportsItsHealth`, `ignoresViewOfLiveFollowerIfNoReplicaOfDrillReportsItsHealth` and `findsLeaderWhoseOwnFileHasFormerAddressesOfOthers`.

@@ -64,7 +64,9 @@ public final class ControlService {
     runtime.addStatus("health", () -> getHealth(runtime, store));
     runtime.addAdminCommand(
         NodeHealth.COMMAND,
-        arguments -> getHealth(runtime, store).createReply(arguments, runtime.getTopology()));
+        arguments ->
+            getHealth(runtime, store)
+                .createReply(arguments, runtime.getTopology(), runtime.getCluster()));
     runtime.addAdminCommand(NodeHealth.STATUS_COMMAND, _ -> runtime.collectStatus());
 
     network.listen(

@@ -1,11 +1,13 @@
 package org.bilbrook.server.node.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +40,9 @@ final class ClusterResolver {
 
   /** The epochs of leaders whose other replicas the file has replaced by those of a copy. */
   private final Set<Long> excludedEpochs = new HashSet<>();
+
+  /** The epochs of which a node has shown that the file describes its cluster, not a copy. */
+  private final Set<Long> recognizedEpochs = new HashSet<>();
 
   private MemberView view;
   private ClusterConfig cluster;
@@ -73,7 +78,7 @@ final class ClusterResolver {
       excludeEpochs(replies);
       for (var entry : replies.entrySet()) {
         JsonNode health = entry.getValue().result();
-        if (health != null && isLeader(health)) {
+        if (health != null && isLeader(health) && isRecognized(health)) {
           adoptView(
               Objects.requireNonNullElse(fetchView(entry.getKey(), health, replyTimeout), view));
           return new Resolution(view, entry.getKey(), reasons);
@@ -101,11 +106,50 @@ final class ClusterResolver {
     var replies = client.callUntil(nodes, NodeHealth.COMMAND, ARGUMENTS, timeout, isSufficient);
     replies.forEach(
         (node, reply) -> {
-          if (reply.result() != null && getEpoch(reply.result()) != 0 && isListed(node)) {
-            listedEpochs.add(getEpoch(reply.result()));
+          JsonNode health = reply.result();
+          if (health == null || getEpoch(health) == 0) {
+            return;
+          }
+          if (isListed(node)) {
+            listedEpochs.add(getEpoch(health));
+          }
+          if (recognizesFile(node, health, replies)) {
+            recognizedEpochs.add(getEpoch(health));
           }
         });
     return replies;
+  }
+
+  /**
+   * Returns false if most replicas of the file are at addresses that {@code node} has neither in
+   * its view nor in its own file, and none of those has answered with its history. The file may
+   * then be that of a copy whose replicas do not run.
+   */
+  private boolean recognizesFile(NodeConfig node, JsonNode health, Map<NodeConfig, Reply> replies) {
+    if (!hasTopology(health)) {
+      return true;
+    }
+    MemberView nodeView = parseView(health.get(NodeHealth.MEMBERS_KEY));
+    List<NodeConfig> members = nodeView.toTopology().applyTo(file).getNodes();
+    Predicate<String> isAgreed =
+        name -> members.stream().anyMatch(it -> it.name().equals(name) && isListed(it));
+    // A node of the copy has the copy's file, even if it has adopted the original's topology.
+    JsonNode nodeAddresses =
+        isAgreed.test(node.name())
+            ? health.path(NodeHealth.LISTED_ADDRESSES_KEY)
+            : MissingNode.getInstance();
+    Map<String, String> addresses = new HashMap<>(NodeHealth.listReplicaAddresses(file));
+    addresses.keySet().removeAll(nodeView.removedNames());
+    List<String> unknownNames =
+        addresses.keySet().stream()
+            .filter(it -> !isAgreed.test(it))
+            .filter(it -> !nodeAddresses.path(it).asText().equals(addresses.get(it)))
+            .toList();
+    return 2 * unknownNames.size() <= addresses.size()
+        || replies.entrySet().stream()
+            .filter(it -> isListed(it.getKey()) && unknownNames.contains(it.getKey().name()))
+            .map(it -> it.getValue().result())
+            .anyMatch(it -> it != null && !hasOtherHistory(it, health));
   }
 
   /**
@@ -165,12 +209,19 @@ final class ClusterResolver {
             && (listedEpochs.isEmpty() || listedEpochs.contains(getEpoch(health))));
   }
 
+  private boolean isRecognized(JsonNode health) {
+    return getEpoch(health) == 0 || recognizedEpochs.contains(getEpoch(health));
+  }
+
   private String describeReply(Reply reply) {
     if (reply.result() == null) {
       return reply.error();
     }
     if (isSameHistory(reply.result())) {
-      return "not leader";
+      return isRecognized(reply.result())
+          ? "not leader"
+          : "has most replicas at other addresses than the cluster file, and none answers at those"
+              + " of the file; if this is not a copy of the cluster, update the file";
     }
     long epoch = getEpoch(reply.result());
     return excludedEpochs.contains(epoch)
@@ -216,7 +267,7 @@ final class ClusterResolver {
     for (var entry : replies.entrySet()) {
       JsonNode health = entry.getValue().result();
       MemberView nodeView =
-          health != null && isSameHistory(health)
+          health != null && isSameHistory(health) && isRecognized(health)
               ? fetchView(entry.getKey(), health, timeout)
               : null;
       if (nodeView != null) {

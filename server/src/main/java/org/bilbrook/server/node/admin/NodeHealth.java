@@ -4,6 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.LiveTopology;
 
 /**
@@ -33,12 +37,23 @@ public record NodeHealth(
   /** The key of {@link AddressReport#getHistoryId}, which accompanies the view since 0.5.0. */
   static final String HISTORY_KEY = "history_id";
 
+  /** The key of {@link #listReplicaAddresses} for the node's cluster file, beside the view. */
+  static final String LISTED_ADDRESSES_KEY = "listed_addresses";
+
+  /** Returns the host and the base port of each replica in {@code file}, by name. */
+  public static Map<String, String> listReplicaAddresses(ClusterConfig file) {
+    return file.getNodes(NodeRole.REPLICA).stream()
+        .collect(Collectors.toMap(NodeConfig::name, it -> it.host() + ":" + it.ports().basePort()));
+  }
+
   /** Returns the reply to {@link #COMMAND} with {@code arguments}. */
-  public JsonNode createReply(Map<String, String> arguments, LiveTopology topology) {
+  public JsonNode createReply(
+      Map<String, String> arguments, LiveTopology topology, ClusterConfig file) {
     ObjectNode reply = AdminJson.MAPPER.valueToTree(this);
     if (arguments.containsKey(MEMBERS_KEY)) {
       reply.set(MEMBERS_KEY, AdminJson.MAPPER.valueToTree(topology.createView()));
       reply.put(HISTORY_KEY, AddressReport.getHistoryId(topology.getLogEpoch()));
+      reply.set(LISTED_ADDRESSES_KEY, AdminJson.MAPPER.valueToTree(listReplicaAddresses(file)));
     }
     return reply;
   }

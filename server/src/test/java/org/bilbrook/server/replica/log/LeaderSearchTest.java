@@ -18,7 +18,6 @@ import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.topology.Location;
 import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.node.topology.Topology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,18 +74,33 @@ class LeaderSearchTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/drill-command-reaches-live-leader.md")
   void ignoresLiveLeaderIfNoReplicaOfDrillReportsItsHealth() throws IOException {
     configureDrill(2, 0, -1);
-    replicas.historySource =
-        name -> {
-          if (!name.equals(replicas.leaderName)) {
-            throw new IllegalStateException(name + " is unavailable");
-          }
-          return 2L;
-        };
+    stopReplicasExcept(replicas.leaderName);
 
     assertNull(replicas.client.resolveMembers(Duration.ofSeconds(60)).leader());
+  }
+
+  /** A drill's file would lead from a live follower to the live leader. */
+  @Test
+  void ignoresViewOfLiveFollowerIfNoReplicaOfDrillReportsItsHealth() throws IOException {
+    configureDrill(2, 0, -1);
+    String followerName = replicas.leaderName;
+    MemberView liveView = replicas.viewSource.apply(followerName);
+    stopReplicasExcept(followerName);
+    replicas.leaderName = "replica-2";
+    replicas.viewSource = _ -> liveView;
+
+    assertEquals(0, replicas.client.resolveMembers(Duration.ofSeconds(60)).view().version());
+  }
+
+  @Test
+  void findsLeaderWhoseOwnFileHasFormerAddressesOfOthers() throws IOException {
+    configureDrill(2, 0, -1);
+    stopReplicasExcept(replicas.leaderName);
+    replicas.listedAddresses = NodeHealth.listReplicaAddresses(replicas.client.getFile());
+
+    assertEquals(replicas.leaderName, replicas.client.findLeader(Duration.ZERO).name());
   }
 
   /**
@@ -109,6 +123,16 @@ class LeaderSearchTest {
     AdminClient.Resolution resolution = replicas.client.resolveMembers(Duration.ofSeconds(60));
 
     assertEquals(isFound, resolution.leader() != null, resolution::toString);
+  }
+
+  private void stopReplicasExcept(String runningName) {
+    replicas.historySource =
+        name -> {
+          if (!name.equals(runningName)) {
+            throw new IllegalStateException(name + " is unavailable");
+          }
+          return 2L;
+        };
   }
 
   private void configureDrill(long leaderEpoch, long topologyVersion, long historyId) {

@@ -38,6 +38,9 @@ final class ScriptedReplicas implements AutoCloseable {
   /** Returns the history identifier of a replica's log by its name. */
   volatile Function<String, Long> historySource = _ -> 0L;
 
+  /** The replicas' addresses in the cluster file of each replica, by name. */
+  volatile Map<String, String> listedAddresses = Map.of();
+
   private final PortAllocator ports = new PortAllocator();
   private final NioNetwork network = new NioNetwork();
   private final Map<String, CommandDispatcher> dispatchersByName = new HashMap<>();
@@ -85,6 +88,7 @@ final class ScriptedReplicas implements AutoCloseable {
     var health = new NodeHealth(true, isLeader, 1, isLeader ? leaderEpoch : 1, List.of());
     ObjectNode reply = AdminJson.MAPPER.valueToTree(health);
     reply.put("history_id", historySource.apply(name));
+    reply.set("listed_addresses", AdminJson.MAPPER.valueToTree(listedAddresses));
     MemberView view = viewSource.apply(name);
     return view == null ? reply : reply.set("members", AdminJson.MAPPER.valueToTree(view));
   }
