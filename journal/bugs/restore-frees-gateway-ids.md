@@ -14,11 +14,13 @@ So repeated commands assign the original ids in any order. The runbook now start
 |---|---|
 | Skip a block of ids in each epoch | No block is large enough for an import, and there are only 4,096 ids |
 | Witnesses store only the highest id | A firm would get new ids when its `firm add` is repeated [after a loss](../../docs/operations/recovery.md#after-a-loss) |
-| Wait for every witness | Any one that saw the assignment suffices, and a lost host would block every `firm add` |
-| **Names and ids, from the reachable witnesses** | No logged format changes |
+| Names and ids, from the reachable witnesses | The first fix. A command that directly followed the nodes' start got no answer, or one from before a node had read its file, and gave a lost id away |
+| Always wait for every witness | A lost host would block `firm add` in a cluster that has lost nothing |
+| **Wait for every witness once the log has been restored or recovered** | No logged format changes |
 
-**Cost.** Such a command waits up to 2 s for a node that does not answer.
+**Cost.** In the first epoch, such a command waits up to 2 s for a node that does not answer. In every later epoch, and under a leader of 0.4.0, it fails unless each ingress and relay runs or is removed.
 
-**Still open.** An id passes on if no reachable node has stored its assignment, as after the loss of all hosts. Nothing else knows of it then.
+**Still open.** An id passes on if no member has stored its assignment, as after the loss of all hosts. That is the same execution as one without the assignment, so only a refusal of every new id would prevent it.
 
-**Tests.** `ControlServiceTest.restoreFreesNoGatewayIdThatIngressHasSeen` and `WitnessStoreTest.gatewayOwnersOutlastRestartAndShorterRegistry`. `restoreFreesNoGatewayIdWhileItsWitnessIsUnreachable` is an expected failure.
+**Tests.** `ControlServiceTest.restoreFreesNoGatewayIdThatIngressHasSeen`, `restoreFreesNoGatewayIdUntilEveryWitnessHasLoadedItsFiles` and `WitnessStoreTest.gatewayOwnersOutlastRestartAndShorterRegistry`.
+The second replaces an expected failure that required a new id, where the command now refuses. `restoreFreesNoGatewayIdAfterEveryWitnessHasLostItsFiles` is an expected failure.

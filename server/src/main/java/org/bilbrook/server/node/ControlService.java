@@ -48,7 +48,7 @@ public final class ControlService {
       runtime.addStatus(RegistrySubscriber.STATUS_SECTION, subscriber::getUnreachableReplicas);
       runtime.addAdminCommand(
           RegistryCommands.GATEWAY_OWNERS_COMMAND,
-          _ -> runtime.getWitnessStore().getGatewayOwners());
+          _ -> runtime.getWitnessStore().getCompleteGatewayOwners());
       runtime.addReadinessCheck("firm registry is loaded", () -> registry.get().isLoaded());
     } else {
       var publisher =

@@ -285,6 +285,11 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
   }
 
   @Override
+  public boolean isFirstEpoch() {
+    return services.log().isFirstEpoch();
+  }
+
+  @Override
   public boolean hasLostCommit() {
     return services.log().isCommitLost();
   }

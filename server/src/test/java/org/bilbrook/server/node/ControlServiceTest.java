@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
+import org.agrona.IoUtil;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.CertificateAuthority;
@@ -46,6 +47,7 @@ import org.bilbrook.server.node.admin.RegistryCodec;
 import org.bilbrook.server.node.admin.TokenRotation;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.node.topology.Topology;
@@ -276,30 +278,40 @@ class ControlServiceTest {
 
   @Test
   void restoreFreesNoGatewayIdThatIngressHasSeen() throws IOException {
-    addFirm("acme");
-    ConfigurationStore.Document backup = store.document;
-    Credentials lost = addFirm("beta");
-    awaitIngressRegistry();
-
-    store.document = backup;
-    store.history = new ConfigurationStore.History(2, true);
+    Credentials lost = addFirmAndRestoreBackup();
+    startOtherWitnesses();
 
     assertNotEquals(lost.gatewayIds(), addFirm("gamma").gatewayIds());
     assertEquals(lost.gatewayIds(), addFirm("beta").gatewayIds());
   }
 
+  /** A node that cannot read its directory is in the same state as one that has just started. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreFreesNoGatewayIdUntilEveryWitnessHasLoadedItsFiles(boolean isRunning)
+      throws IOException {
+    addFirmAndRestoreBackup();
+    stopIngressAndDeleteFiles();
+    startOtherWitnesses();
+    if (isRunning) {
+      Files.createFile(ingress.getNode().dataDirectory());
+      ControlService.start(createRuntime("ingress-1"), null);
+    }
+    firms = new FirmManager(client, Duration.ofSeconds(3));
+
+    IOException error = assertThrows(IOException.class, () -> addFirm("gamma"));
+
+    assertTrue(error.getMessage().contains("ingress-1"), error::getMessage);
+    assertNull(firms.getRegistry().findFirm("gamma"));
+  }
+
   @Test
   @ExpectedFailure("journal/bugs/restore-frees-gateway-ids.md")
-  void restoreFreesNoGatewayIdWhileItsWitnessIsUnreachable() throws IOException {
-    addFirm("acme");
-    ConfigurationStore.Document backup = store.document;
-    Credentials lost = addFirm("beta");
-    awaitIngressRegistry();
-    runtimes.remove(ingress);
-    ingress.close();
-
-    store.document = backup;
-    store.history = new ConfigurationStore.History(2, true);
+  void restoreFreesNoGatewayIdAfterEveryWitnessHasLostItsFiles() throws IOException {
+    Credentials lost = addFirmAndRestoreBackup();
+    stopIngressAndDeleteFiles();
+    startOtherWitnesses();
+    ControlService.start(createRuntime("ingress-1"), null);
 
     assertNotEquals(lost.gatewayIds(), addFirm("gamma").gatewayIds());
   }
@@ -480,6 +492,31 @@ class ControlServiceTest {
     runtime.setMarketClock(marketClock);
     runtimes.add(runtime);
     return runtime;
+  }
+
+  /** Returns the credentials of the lost firm, which only the ingress has seen. */
+  private Credentials addFirmAndRestoreBackup() throws IOException {
+    addFirm("acme");
+    ConfigurationStore.Document backup = store.document;
+    Credentials lost = addFirm("beta");
+    awaitIngressRegistry();
+    store.document = backup;
+    store.history = new ConfigurationStore.History(2, true);
+    return lost;
+  }
+
+  private void stopIngressAndDeleteFiles() {
+    runtimes.remove(ingress);
+    ingress.close();
+    IoUtil.delete(ingress.getNode().dataDirectory().toFile(), false);
+  }
+
+  private void startOtherWitnesses() throws IOException {
+    for (NodeConfig node : cluster.getNodes()) {
+      if (node.role() != NodeRole.REPLICA && !node.equals(ingress.getNode())) {
+        ControlService.start(createRuntime(node.name()), null);
+      }
+    }
   }
 
   private Credentials addFirm(String name) throws IOException {

@@ -22,6 +22,11 @@ final class InMemoryConfigurationStore implements ConfigurationStore {
   }
 
   @Override
+  public boolean isFirstEpoch() {
+    return history.epoch() == 1;
+  }
+
+  @Override
   public boolean isLeader() {
     return isLeader;
   }

@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /** Runs the commands that arrive on operators' connections, and sends their replies. */
 public final class CommandDispatcher implements Agent, ConnectionHandler {
+  /** Starts the error for a command that the node lacks, in every release. */
+  static final String UNKNOWN_COMMAND_PREFIX = "no command ";
+
   private static final Logger LOG = LoggerFactory.getLogger(CommandDispatcher.class);
 
   private final Executor executor;
@@ -82,7 +85,9 @@ public final class CommandDispatcher implements Agent, ConnectionHandler {
     AdminCommand command = commands.get(name);
     if (command == null) {
       enqueueError(
-          connection, requestId, "no command " + name + "; this node has " + commands.keySet());
+          connection,
+          requestId,
+          UNKNOWN_COMMAND_PREFIX + name + "; this node has " + commands.keySet());
       return;
     }
     try {

@@ -37,6 +37,9 @@ public interface ConfigurationStore {
   /** Returns the history of {@link #getDocument}. Cheap enough to poll. */
   History getHistory();
 
+  /** Returns whether no restore or forced recovery can have lost a version of the document. */
+  boolean isFirstEpoch();
+
   /**
    * Returns whether the log has lost a commit, which may have changed the document. Cheap to poll.
    */

@@ -5,10 +5,10 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -24,10 +24,6 @@ import org.bilbrook.server.node.topology.LiveTopology;
  */
 public final class FirmManager {
   private static final int TOKEN_LENGTH = 32;
-  private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(2);
-
-  /** The owner of an id that nodes have seen with different firms. No firm has this name. */
-  private static final String DISPUTED_OWNER = "";
 
   private final AdminClient client;
   private final Duration timeout;
@@ -60,7 +56,9 @@ public final class FirmManager {
     List<String> tokens = specs.stream().map(_ -> generateToken()).toList();
     List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
     Map<Integer, String> owners =
-        specs.stream().anyMatch(it -> it.gatewayCount() > 0) ? fetchGatewayOwners() : Map.of();
+        specs.stream().anyMatch(it -> it.gatewayCount() > 0)
+            ? GatewayOwnerQuery.fetchOwners(client, timeout)
+            : Map.of();
     FirmRegistry registry =
         changeRegistry(current -> RegistryEditor.addFirms(current, specs, hashes, owners), true);
     return IntStream.range(0, specs.size())
@@ -78,9 +76,10 @@ public final class FirmManager {
       throws IOException {
     List<String> tokens = names.stream().map(_ -> generateToken()).toList();
     List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
+    Set<FirmRole> roles = rotation.roles();
     Map<Integer, String> owners =
-        rotation.roles() != null || rotation.gatewayCount() != null
-            ? fetchGatewayOwners()
+        (roles != null && roles.contains(FirmRole.GATEWAY)) || rotation.gatewayCount() != null
+            ? GatewayOwnerQuery.fetchOwners(client, timeout)
             : Map.of();
     FirmRegistry registry =
         changeRegistry(
@@ -223,31 +222,6 @@ public final class FirmManager {
         AdminClient.awaitRetry();
       }
     }
-  }
-
-  /** Returns the firm of each gateway id that a reachable ingress or relay has ever seen. */
-  private Map<Integer, String> fetchGatewayOwners() throws IOException {
-    client.findLeader(timeout);
-    List<NodeConfig> witnesses =
-        client.getMembers().applyTo(client.getFile()).getNodes().stream()
-            .filter(it -> it.role() != NodeRole.REPLICA)
-            .toList();
-    Map<Integer, String> owners = new HashMap<>();
-    for (AdminClient.Reply reply :
-        client
-            .callNodes(
-                witnesses, RegistryCommands.GATEWAY_OWNERS_COMMAND, Map.of(), WITNESS_TIMEOUT)
-            .values()) {
-      if (reply.result() != null) {
-        for (var entry : reply.result().properties()) {
-          owners.merge(
-              Integer.valueOf(entry.getKey()),
-              entry.getValue().asText(),
-              (first, second) -> first.equals(second) ? first : DISPUTED_OWNER);
-        }
-      }
-    }
-    return owners;
   }
 
   private FirmRegistry fetchRegistry(NodeConfig leader) throws IOException {

@@ -11,6 +11,7 @@ public final class RegistryCommands {
   static final String SET_COMMAND = "registry.set";
   static final String TIME_COMMAND = "registry.time";
   static final String EPOCH_COMMAND = "registry.epoch";
+  static final String FIRST_EPOCH_COMMAND = "registry.is_first_epoch";
 
   /** On an ingress or a relay, returns the firm that it has last seen with each gateway id. */
   public static final String GATEWAY_OWNERS_COMMAND = "registry.gateway_owners";
@@ -23,6 +24,7 @@ public final class RegistryCommands {
       CommandDispatcher dispatcher, ConfigurationStore store, MarketClock clock) {
     dispatcher.addCommand(TIME_COMMAND, _ -> clock.getUtcTimeMs());
     dispatcher.addCommand(EPOCH_COMMAND, _ -> store.getHistory().epoch());
+    dispatcher.addCommand(FIRST_EPOCH_COMMAND, _ -> store.isFirstEpoch());
     dispatcher.addCommand(
         GET_COMMAND,
         _ -> {

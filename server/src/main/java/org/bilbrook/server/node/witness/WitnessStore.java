@@ -51,6 +51,7 @@ public final class WitnessStore {
   private final LeadershipPeriods periods = new LeadershipPeriods();
 
   private volatile Map<Integer, String> ownersByGatewayId = Map.of();
+  private volatile boolean hasEarlierOwners;
   private @Nullable Lineage latest;
   private volatile List<Lineage> lineages = List.of();
   private volatile Consumer<Receipt> commitListener = _ -> {};
@@ -73,7 +74,19 @@ public final class WitnessStore {
   }
 
   /** Returns the name of the firm that has last had each gateway id, in any epoch. */
-  public Map<Integer, String> getGatewayOwners() {
+  Map<Integer, String> getGatewayOwners() {
+    return ownersByGatewayId;
+  }
+
+  /**
+   * Like {@link #getGatewayOwners}.
+   *
+   * @throws IllegalStateException until the owners that earlier processes have stored are loaded
+   */
+  public Map<Integer, String> getCompleteGatewayOwners() {
+    if (!hasEarlierOwners) {
+      throw new IllegalStateException("the gateway ids in data_directory are not loaded");
+    }
     return ownersByGatewayId;
   }
 
@@ -89,6 +102,7 @@ public final class WitnessStore {
     Map<Integer, String> laterOwners = ownersByGatewayId;
     recordGatewayOwners(earlierOwners);
     recordGatewayOwners(laterOwners);
+    hasEarlierOwners = true;
   }
 
   public boolean hasEpoch(long epoch) {
