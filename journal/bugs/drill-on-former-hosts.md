@@ -16,7 +16,9 @@ whose time lies within one is of a copy that ran beside this cluster, and is ign
 | Log the time of the last move, and ignore later receipts | It also ignores a real restore on the former hosts that is followed by a start of the old logs |
 | **Ignore a receipt from while this epoch had a leader** | A rollback hides only if the addresses changed and the issuer's clock was ahead by over a minute plus the time that the rollback took |
 
-**Still open.** The market stops if the ingress has no such period: it has started since, the receipt is from the first minute of a period, or the live cluster was down during the drill. The last is the same execution as a real restore that is rolled back.
-Storing the periods would cover restarts. Such a drill still needs [its own receipt key](../../docs/operations/maintenance.md#certificates).
+The ingress also stores the periods, once a minute, so they outlast its restart. A new process does not extend a stored period: the leader may have resumed from a snapshot of its memory meanwhile.
 
-**Tests.** `ReceiptKeyTest.receiptOfOtherAddressesProvesNothingIfEpochHadLeaderAtItsTime`. `ChangedClusterRollbackTest.receiptOfDrillOnFormerHostsStopsNothing`, whose live cluster is down during the drill, remains an expected failure.
+**Still open.** The market stops if the ingress has no such period: it was down or new, the receipt is from the first or last minute of a period, or the live cluster was down during the drill.
+The last is the same execution as a real restore that is rolled back, where trading on would lose acknowledged orders. So the market waits for the operator, and such a drill still needs [its own receipt key](../../docs/operations/maintenance.md#certificates).
+
+**Tests.** `ReceiptKeyTest.receiptOfOtherAddressesProvesNothingIfEpochHadLeaderAtItsTime` and `WitnessStoreTest.receiptOfCopyIsIgnoredIfEarlierProcessSawLeaderAtItsTime`. `ChangedClusterRollbackTest.receiptOfDrillOnFormerHostsStopsNothing`, whose live cluster is down during the drill, remains an expected failure.

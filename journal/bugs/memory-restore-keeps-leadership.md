@@ -23,7 +23,14 @@ A witness keeps each reported commit, and each receipt that it has not seen from
 
 **What remains.** A commit cannot be checked after retention has deleted its entry, or if a node of 0.4.0 has passed it on. The fork is not located within its leadership, so `kept_sequence` is that leadership's start.
 
-**Unproven.** By a model tester's reading, `Lineage.findCommonEnd` overstates `kept_sequence` if the lost history had a later election. It compares only leaderships, so the forked one would pass for common. No run has shown this.
+**Later finds.** A model tester's reading showed two more bugs, which tests then confirmed.
+
+| Bug | Fix | Test |
+|---|---|---|
+| If the lost history had a later election, the witness's only fingerprint was of a leadership that the log lacks. The forked one passed for common, and `kept_sequence` was 4 instead of 2 | A witness keeps the last commit of each of its last 16 leaderships, which adds up to 6 KB to its files | `RolledBackLogTest.keptSequenceExcludesForkBeforeLostElection` |
+| A replica dropped a check that it could not make yet. If only markers were readable at the index, it also cached the commit as checked | The check stays pending until the next entry is on disk, or the backfill has ended | `RollbackDetectorTest.forkAtIndexOfMarkerIsFoundOnceNextEntryIsReadable` and `forkIsFoundOnceBackfillHasReachedIt` |
+
+A fork that ends before the witnessed commit [still passes for common](short-fork-overstates-kept-sequence.md).
 That tester's runs found no loss, but several were incomplete on an overloaded host: those of receipts across elections, retention and mixed releases timed out part-way, and those of a duplicate leader and a lost model gave no verdict.
 
 **Tests.** `RollbackDetectorTest.lateWitnessRevealsLeaderThatResumedFromMemorySnapshot`, `ForkedLeadershipTest`, and `RolledBackLogTest.keptSequenceExcludesForkedLeadership`.

@@ -19,6 +19,11 @@ final class InMemoryLog implements ReplicatedLog {
   boolean isSpaceExhausted;
   long epoch = 1;
   int firstRetainedEntry;
+  boolean isBackfilling;
+
+  /** The last entries, which are applied but not yet on the local disk. A marker precedes them. */
+  int unreadableCount;
+
   boolean hasLostCommit;
   long observedIndex;
   long deliveredPosition;
@@ -123,13 +128,19 @@ final class InMemoryLog implements ReplicatedLog {
 
       @Override
       public long getLastIndex() {
-        return (long) committed.size() * INDEX_STEP;
+        return (long) (committed.size() - unreadableCount) * INDEX_STEP
+            + (unreadableCount > 0 ? INDEX_STEP - 1 : 0);
+      }
+
+      @Override
+      public boolean isBackfilling() {
+        return isBackfilling;
       }
 
       @Override
       public boolean readEntry(long index) {
         entryNumber = (int) Math.ceilDiv(Math.max(index, getFirstIndex()), INDEX_STEP) - 1;
-        return entryNumber < committed.size();
+        return entryNumber < committed.size() - unreadableCount;
       }
 
       @Override

@@ -102,6 +102,36 @@ class RollbackDetectorTest {
   }
 
   @Test
+  void forkAtIndexOfMarkerIsFoundOnceNextEntryIsReadable() {
+    var fixture = new SequencerFixture(1, 1);
+    fixture.logOn(fixture.sources.getFirst(), 0);
+    Lineage last = fixture.getLineage();
+    fixture.log.unreadableCount = 1;
+    fixture.reportLineages("relay-1", last.withEnd(last.getLastIndex() - 1, 1).withFingerprint(1));
+    fixture.log.unreadableCount = 0;
+
+    fixture.sequencer.getCommitAuditor().checkPendingCommits();
+
+    assertTrue(fixture.log.hasLostCommit);
+  }
+
+  @Test
+  void forkIsFoundOnceBackfillHasReachedIt() {
+    var fixture = new SequencerFixture(1, 1);
+    Lineage commit = fixture.getLineage();
+    fixture.logOn(fixture.sources.getFirst(), 0);
+    fixture.log.firstRetainedEntry = fixture.log.committed.size() - 1;
+    fixture.log.isBackfilling = true;
+    fixture.reportLineages("relay-1", commit.withFingerprint(commit.fingerprint() ^ 2));
+    fixture.log.firstRetainedEntry = 0;
+    fixture.log.isBackfilling = false;
+
+    fixture.sequencer.getCommitAuditor().checkPendingCommits();
+
+    assertTrue(fixture.log.hasLostCommit);
+  }
+
+  @Test
   void commitThatRetentionHasDeletedIsNoFork() {
     var fixture = new SequencerFixture(1, 1);
     Lineage commit = fixture.getLineage();

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.WitnessStore;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,44 @@ class RolledBackLogTest {
         "relay-1", commit.withFingerprint(commit.fingerprint() ^ fingerprintMask));
 
     assertEquals(expectedSequence, getKeptSequence());
+  }
+
+  /** The lost history has elected another leader, whose commit is the witness's last. */
+  @ParameterizedTest
+  @CsvSource({"0, 4", "2, 2"})
+  void keptSequenceExcludesForkBeforeLostElection(long fingerprintMask, long expectedSequence) {
+    fixture.logOn(source, 1);
+    commitOrders(1, 2);
+    Lineage commit = fixture.getLineage();
+    commitOrders(1, 2);
+    var witness = new WitnessStore();
+    witness.recordCommit(commit.withFingerprint(commit.fingerprint() ^ fingerprintMask));
+    witness.recordCommit(
+        commit.withLeadership(commit.getEpoch(), 99).withEnd(10_000, 50).withFingerprint(1));
+    fixture.forceRecovery();
+
+    reportCommits(witness.createReport("replica-1:1").toArray(Lineage[]::new));
+
+    assertEquals(expectedSequence, getKeptSequence());
+  }
+
+  /** The resumed leader has committed orders 3 and 4, and the lost history 47 other ones. */
+  @Test
+  @ExpectedFailure("journal/bugs/short-fork-overstates-kept-sequence.md")
+  void keptSequenceExcludesForkThatIsShorterThanLostHistory() {
+    fixture.logOn(source, 1);
+    Lineage snapshotCommit = fixture.getLineage();
+    commitOrders(1, 2);
+    Lineage resumedCommit = fixture.getLineage();
+    var witness = new WitnessStore();
+    witness.recordCommit(snapshotCommit);
+    witness.recordCommit(resumedCommit.withFingerprint(resumedCommit.fingerprint() ^ 2));
+    witness.recordCommit(resumedCommit.withEnd(10_000, 50).withFingerprint(1));
+    fixture.forceRecovery();
+
+    reportCommits(witness.createReport("replica-1:1").toArray(Lineage[]::new));
+
+    assertEquals(2, getKeptSequence());
   }
 
   @Test

@@ -50,6 +50,9 @@ public final class WitnessFile {
   /** A UTF-8 line for each gateway id: the id, a space, and the name of its last firm. */
   private static final String GATEWAYS_FILE_NAME = "gateways";
 
+  /** See {@link LeadershipPeriods#encodePeriods}. */
+  private static final String PERIODS_FILE_NAME = "periods";
+
   private static final int COMMIT_LENGTH = 3 * Long.BYTES;
 
   private final WitnessStore store;
@@ -62,6 +65,7 @@ public final class WitnessFile {
 
   private Map<Long, Set<String>> storedAddresses = Map.of();
   private Map<Integer, String> storedOwners = Map.of();
+  private byte[] storedPeriods = new byte[0];
   private @Nullable Disk disk;
   private boolean hasCommitFile;
   private boolean isFailing;
@@ -84,6 +88,7 @@ public final class WitnessFile {
     try {
       if (disk == null) {
         disk = diskFactory.get();
+        store.addEarlierPeriods(ChecksummedFile.loadBody(disk, PERIODS_FILE_NAME));
         store.addEarlierAddresses(loadAddresses(disk));
         storedOwners = loadOwners(disk);
         store.addEarlierGatewayOwners(storedOwners);
@@ -116,6 +121,11 @@ public final class WitnessFile {
         ChecksummedFile.storeBody(disk, GATEWAYS_FILE_NAME, encodeOwners(owners));
       }
       storedOwners = owners;
+      byte[] periods = store.encodePeriods();
+      if (!Arrays.equals(periods, storedPeriods)) {
+        ChecksummedFile.storeBody(disk, PERIODS_FILE_NAME, periods);
+        storedPeriods = periods;
+      }
       if (hasCommitFile) {
         disk.deleteFile(COMMIT_FILE_NAME);
         hasCommitFile = false;

@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.witness;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -215,6 +216,14 @@ public final class WitnessStore {
     earlierAddressesBySiteId.forEach(addressesBySiteId::putIfAbsent);
   }
 
+  synchronized byte[] encodePeriods() {
+    return periods.encodePeriods();
+  }
+
+  synchronized void addEarlierPeriods(ByteBuffer encodedPeriods) {
+    periods.addEarlierPeriods(encodedPeriods);
+  }
+
   /** Adds the lineages of earlier processes, whose epochs precede those of this one. */
   synchronized void addEarlierLineages(List<Lineage> earlierLineages) {
     List<Lineage> laterLineages = lineages;
@@ -223,6 +232,7 @@ public final class WitnessStore {
     laterLineages.forEach(it -> insertLineage(merged, it, it.getEpoch()));
     lineages = List.copyOf(merged);
     earlierLineages.forEach(this::retainIfCovered);
+    earlierLineages.forEach(retainedCommits::recordLastCommit);
   }
 
   /** Only the replicas can tell whether a covered commit is of a fork of its leadership. */

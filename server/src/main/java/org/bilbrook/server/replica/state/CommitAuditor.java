@@ -94,15 +94,8 @@ public final class CommitAuditor {
         reader = log.openReader();
       }
       Lineage lineage = request.lineage;
-      if (lineage.getLastIndex() > reader.getLastIndex()) {
-        continue;
-      }
       try {
-        if (hasOtherEntry(reader, lineage) && appliedLineage.get().coversLineage(lineage)) {
-          forkedFingerprints.add(lineage.fingerprint());
-          forkHandler.accept(request.witnessName, lineage);
-        }
-        completeRequest(lineage.fingerprint(), lineage.getLastIndex() >= reader.getFirstIndex());
+        checkCommit(reader, request);
       } catch (CorruptLogException | UncheckedIOException e) {
         // The other replicas get the same report, and the next report repeats the request.
         LOG.debug("Cannot read the entry at index {}: {}", lineage.getLastIndex(), e.getMessage());
@@ -111,17 +104,29 @@ public final class CommitAuditor {
     }
   }
 
-  /** The reader skips to the first retained entry, and retention can advance during the read. */
-  private static boolean hasOtherEntry(LogReader reader, Lineage lineage) {
+  /** Leaves {@code request} pending until the entry at or after its index is readable. */
+  private void checkCommit(LogReader source, Request request) {
+    Lineage lineage = request.lineage;
     long index = lineage.getLastIndex();
-    if (index < reader.getFirstIndex()
-        || !reader.readEntry(index)
-        || index < reader.getFirstIndex()) {
-      return false;
+    if (index < source.getFirstIndex() && !source.isBackfilling()) {
+      completeRequest(lineage.fingerprint(), false);
+      return;
     }
-    DirectBuffer entry = reader.getEntry();
-    return reader.getEntryIndex() != index
-        || computeFingerprint(entry, 0, entry.capacity()) != lineage.fingerprint();
+    // The reader skips to the first retained entry, and retention can advance during the read.
+    if (index < source.getFirstIndex()
+        || !source.readEntry(index)
+        || index < source.getFirstIndex()) {
+      return;
+    }
+    DirectBuffer entry = source.getEntry();
+    boolean hasOtherEntry =
+        source.getEntryIndex() != index
+            || computeFingerprint(entry, 0, entry.capacity()) != lineage.fingerprint();
+    if (hasOtherEntry && appliedLineage.get().coversLineage(lineage)) {
+      forkedFingerprints.add(lineage.fingerprint());
+      forkHandler.accept(request.witnessName, lineage);
+    }
+    completeRequest(lineage.fingerprint(), true);
   }
 
   private synchronized List<Request> copyPendingRequests() {

@@ -22,9 +22,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.bilbrook.log.storage.FileDisk;
 import org.bilbrook.log.storage.LogFiles;
+import org.bilbrook.server.node.witness.WitnessStore.ReceiptVerdict;
 import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WitnessStoreTest {
   private static final Lineage COPIED = Lineage.EMPTY.withLeadership(1, 5).withEnd(100, 3);
@@ -54,6 +57,41 @@ class WitnessStoreTest {
     }
 
     assertEquals(store.getLineages(), store.listEvidence());
+  }
+
+  @Test
+  void lastCommitOfEarlierLeadershipOutlastsReportsAndRestart(@TempDir Path directory) {
+    Lineage earlier = COPIED.withFingerprint(7);
+    var previous = new WitnessStore();
+    previous.recordCommit(earlier);
+    previous.recordCommit(ROLLED_BACK.withFingerprint(8));
+    new WitnessFile(previous, () -> new FileDisk(directory), () -> 0).syncDisk();
+    new WitnessFile(store, () -> new FileDisk(directory), () -> 0).syncDisk();
+
+    store.createReport("replica-1:1");
+    for (int count = 1; count <= RetainedCommits.RETENTION_COMMIT_COUNT; count++) {
+      store.recordCommit(ROLLED_BACK.withEnd(300 + count, 20).withFingerprint(100 + count));
+    }
+
+    assertEquals(List.of(earlier, store.getLineages().getLast()), store.listEvidence());
+  }
+
+  /** The first process saw commits from 1,000 to 2,000 s, and the second one from 3,000 s. */
+  @ParameterizedTest
+  @CsvSource({"1030, CONTRADICTING", "1500, CONSISTENT", "2500, CONTRADICTING", "3500, CONSISTENT"})
+  void receiptOfCopyIsIgnoredIfEarlierProcessSawLeaderAtItsTime(
+      long issueTimeS, ReceiptVerdict expectedVerdict, @TempDir Path directory) {
+    Lineage backup = COPIED.withSiteId(9);
+    var previous = new WitnessStore();
+    previous.recordCommit(backup.withEnd(1000, 5), 1_000_000);
+    previous.recordCommit(backup.withEnd(2000, 5), 2_000_000);
+    new WitnessFile(previous, () -> new FileDisk(directory), () -> 0).syncDisk();
+    new WitnessFile(store, () -> new FileDisk(directory), () -> 0).syncDisk();
+    store.recordCommit(backup.withEnd(3000, 5), 3_000_000);
+
+    var receipt = new Receipt(backup.withLeadership(77, 88), issueTimeS * 1000);
+
+    assertEquals(expectedVerdict, store.recordReceipt(receipt));
   }
 
   @Test
