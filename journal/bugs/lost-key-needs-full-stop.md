@@ -8,4 +8,4 @@ Known from the design.
 
 **Fix.** None was attempted. It needs a list of revoked certificates in the log.
 
-**Test.** None, because there is no command that a test could call.
+**Test.** None, because there is no command that a test could call. `bilbrook certificate` is no substitute: after a renewal the previous certificate must stay valid until the node has the new files.

@@ -19,6 +19,9 @@ Without suspension B and C could trade, but no replica could restart while anoth
 **A promotion in the fence** was considered for 0.5.0, since that file is outside the data disk. B would store there that C votes again, and so wait for C after its disk is put back.
 But a lost host, or a snapshot of a whole virtual machine, takes the fence with it. That is one failure, which loses no order today, and would then lose those that B and C committed. It was not built.
 
+**A promotion that the ingresses store** avoids that, since orders need an ingress anyway: B and C commit only after some ingresses have stored the promotion, and A and B restart without C only after they have asked enough ingresses to meet one of those.
+With two ingresses, one of the two steps needs both. So the outage would move to the failure of a replica together with an ingress, which is one host in a small cluster. An ingress on a new disk, which is harmless today, would have to count as a damaged replica. It was not built.
+
 **Remedy.** Bring A back, on an empty disk if need be, as `status` says. `log declare-lost` helps only if the suspension is
 [provisional](declare-lost-beside-suspension.md). Even then C cannot substitute automatically: A may be only cut off, and
 would confirm the suspension to a rolled-back B.

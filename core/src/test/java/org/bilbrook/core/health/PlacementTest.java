@@ -192,6 +192,17 @@ class PlacementTest {
     assertEquals("follower", transferLeadership(Condition.FAULTY, 0b10, 0));
   }
 
+  /** A successor can log no cause each time, and load would then move the leadership for good. */
+  @Test
+  void transferOfUnknownCauseBarsTransferForSimilarDelayOfAnyCause() {
+    assertEquals("follower", transferLeadership(Condition.SLOW, 0, 0, 510));
+    nowNs += 1000 * MILLISECOND_NS;
+
+    assertEquals(
+        "the transfer from leader did not help", transferLeadership(Condition.SLOW, 1, 500, 51));
+    assertEquals("follower", transferLeadership(Condition.SLOW, 1, 500, 8));
+  }
+
   @Test
   void transfersAgainOnlyIfThePreviousTransferCutTheDelayTenfold() {
     assertEquals("follower", transferLeadership(Condition.SLOW, 0b111, 0, 510));
