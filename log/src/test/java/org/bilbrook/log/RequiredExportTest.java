@@ -191,6 +191,35 @@ class RequiredExportTest {
     cluster.verifyCompleteHistory();
   }
 
+  /** The exporter's backfill cannot pass the lost segment, so it lacks the older ones. */
+  @Test
+  void operatorCannotAcceptLossUntilExporterHoldsOlderSegments() {
+    startCluster(createSizeLimit(1000), 1);
+    cluster.awaitCommits(400);
+    cluster.setProposalIntervalMs(0);
+    List<SimulatedReplica> holders = cluster.replicas.subList(1, 3);
+    holders.forEach(replica -> replica.getDisk().flipBit(LogFiles.getSegmentName(2), 200));
+    cluster.wipeDisk(exporter);
+    cluster.startReplica(exporter);
+    cluster.runForMs(10_000);
+
+    var error = assertThrows(IllegalArgumentException.class, () -> pollLoss(2));
+    assertTrue(error.getMessage().contains("export_directory"), error.getMessage());
+
+    holders.getFirst().setExportDisk(export);
+    cluster.restartReplica(holders.getFirst());
+    cluster.runForMs(10_000);
+    cluster.runUntil(() -> pollLoss(2).isEmpty());
+    cluster.replicas.forEach(replica -> replica.setSettings(SIZE_LIMIT));
+    cluster.replicas.forEach(cluster::restartReplica);
+    cluster.runForMs(20_000);
+    for (long number : List.of(0L, 1L)) {
+      String name = LogFiles.getSegmentName(number);
+      assertTrue(export.hasFile(name) || export.hasFile(name + ".detached"), name);
+      assertFalse(holders.getLast().getDisk().hasFile(name), name);
+    }
+  }
+
   @Test
   void configurationOfPreviousReleaseNamesNoReplicaWithoutExport() {
     startCluster(SIZE_LIMIT, 1);
@@ -213,6 +242,10 @@ class RequiredExportTest {
     export = exporter.createEmptyDisk();
     cluster.replicas.subList(0, exporterCount).forEach(replica -> replica.setExportDisk(export));
     cluster.replicas.forEach(cluster::startReplica);
+  }
+
+  private String pollLoss(long segmentNumber) {
+    return cluster.findLeader().getLog().getConsensus().pollLoss(segmentNumber);
   }
 
   private static long findLastSegmentNumber(SimulatedReplica replica) {

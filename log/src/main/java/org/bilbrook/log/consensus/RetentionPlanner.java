@@ -57,7 +57,8 @@ record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
   /**
    * Checks that the operator may give up {@code segmentNumber}.
    *
-   * @throws IllegalArgumentException if a replica may still have an intact copy
+   * @throws IllegalArgumentException if a replica may still have an intact copy, or if older
+   *     segments would never be exported
    */
   void checkLoss(long segmentNumber) {
     List<String> absentNames = listAbsentNames();
@@ -75,6 +76,30 @@ record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
         throw new IllegalArgumentException(
             "%s may have %s; repeat the command once its backfill has reached that segment"
                 .formatted(report.name(), LogFiles.getSegmentName(segmentNumber)));
+      }
+    }
+    checkOlderSegments(segmentNumber);
+  }
+
+  /**
+   * The loss also releases the older segments, which a replica without an export directory then
+   * deletes. No backfill passes {@code lostNumber}, so an exporter must already hold them.
+   */
+  private void checkOlderSegments(long lostNumber) {
+    long exportedNumber = findMax(RetentionReport::exportedNumber);
+    if (exportedNumber == RetentionReport.NO_EXPORT) {
+      return;
+    }
+    for (ReplicaReport report : reports) {
+      RetentionReport holder = report.storage().retention();
+      long firstNumber = Math.max(exportedNumber, holder.firstIntactNumber());
+      if (!holder.hasExport()
+          && firstNumber < lostNumber
+          && streamReports()
+              .noneMatch(it -> it.hasExport() && it.holdsRange(firstNumber, lostNumber))) {
+        throw new IllegalArgumentException(
+            "%s has older segments, from %s, that no exporting replica holds and that it would delete; restart it with an export_directory, and repeat the command"
+                .formatted(report.name(), LogFiles.getSegmentName(firstNumber)));
       }
     }
   }
@@ -105,7 +130,7 @@ record RetentionPlanner(Configuration current, List<ReplicaReport> reports) {
   private List<String> listNonExporterNames() {
     Stream<String> connectedNames =
         reports.stream()
-            .filter(it -> it.storage().retention().exportedNumber() == RetentionReport.NO_EXPORT)
+            .filter(it -> !it.storage().retention().hasExport())
             .map(ReplicaReport::name)
             .filter(current::hasMember);
     return Stream.concat(

@@ -38,6 +38,16 @@ public record RetentionReport(
         && unavailableNumber < segmentNumber;
   }
 
+  public boolean hasExport() {
+    return exportedNumber != NO_EXPORT;
+  }
+
+  /** Returns whether no segment is missing or known as damaged, excluding {@code endNumber}. */
+  public boolean holdsRange(long firstNumber, long endNumber) {
+    return firstCompleteNumber <= firstNumber
+        && (firstDamagedNumber < 0 || firstDamagedNumber >= endNumber);
+  }
+
   /** Before the directory is listed. It claims every segment, so it permits no decision. */
   public static RetentionReport createUnlisted(boolean hasExport) {
     return new RetentionReport(0, hasExport ? 0 : NO_EXPORT, 0, 0, 0, 0, -1, -1, 0);
