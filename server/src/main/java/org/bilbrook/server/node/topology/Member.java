@@ -31,7 +31,7 @@ public record Member(
   /** The {@code childLimit} of a relay that is not known to be slow. */
   public static final int UNLIMITED = Short.MAX_VALUE;
 
-  /** The {@code childLimit} of a relay that has stopped reporting. */
+  /** The {@code childLimit} of a relay that does not report. */
   public static final int FAILED = -1;
 
   /** Clients are given only the endpoints of active members. */

@@ -6,6 +6,7 @@ import java.util.Set;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.release.ReleaseSettings;
 
 /**
  * An operator's changes to the members. Each returns its argument if that already has the change,
@@ -101,14 +102,20 @@ public record MemberChanges(ClusterConfig file) {
     }
   }
 
-  private static Topology appendMember(Topology topology, NodeConfig node) {
+  private Topology appendMember(Topology topology, NodeConfig node) {
     if (topology.removedNames().contains(node.name())) {
       throw new IllegalArgumentException(
           node.name() + " was removed, and its old certificate may still exist; use a new name");
     }
+    // A forwarding edge gets children once it reports, as after a failure.
+    boolean isForwarding =
+        node.role() == NodeRole.RELAY
+            && file.getSettings(ReleaseSettings.DEFAULTS).edgeForwarding();
+    int childLimit = isForwarding ? Member.FAILED : Member.UNLIMITED;
     return topology
         .addMembers(List.of(node))
-        .updateMember(node.name(), it -> it.withState(Member.State.JOINING));
+        .updateMember(
+            node.name(), it -> it.withState(Member.State.JOINING).withChildLimit(childLimit));
   }
 
   private static void checkNotReplica(NodeRole role) {

@@ -79,6 +79,22 @@ class TopologyTest {
   }
 
   @Test
+  void givesNoChildrenToEdgeThatHasNotStarted() {
+    var text = new StringBuilder(formatFile("a").replace("parents = [\"root\"]\n", ""));
+    List.of("e3", "e4", "e5").forEach(name -> text.append(formatNode(name, "relay")));
+    ClusterConfig file = parseFile(text + "[release]\nedge_forwarding = true\n");
+    var changes = new MemberChanges(file);
+    Topology topology = Topology.fromCluster(file).withVersion(1);
+
+    for (Topology changed :
+        List.of(
+            changes.addMember(topology, createRelay("added")),
+            changes.exchangeMember(topology, "root", createRelay("added")))) {
+      assertEquals(List.of(), new ForwardingTree(changed).listChildren("added"));
+    }
+  }
+
+  @Test
   void repeatsEachChangeWithoutEffect() {
     List<UnaryOperator<Topology>> updates =
         List.of(
