@@ -23,7 +23,7 @@ public final class DeliveryCrashMarker {
 
   /**
    * Returns for each crash the batches between the recorded keys before and after it. A gap ends at
-   * {@link Long#MAX_VALUE} if no later key is recorded.
+   * {@link Long#MAX_VALUE} if no later key is recorded, or a restore has lowered its number.
    */
   public static List<DeliveryGap> listPossibleGaps(Path directory) throws IOException {
     List<Path> segments = DeliveryRecordReader.listSegments(directory);
@@ -34,10 +34,9 @@ public final class DeliveryCrashMarker {
               segments.stream().filter(it -> DeliveryRecordReader.getNumber(it) <= number).count();
       LongSummaryStatistics before = findKeyBatches(segments.subList(0, count).reversed());
       LongSummaryStatistics after = findKeyBatches(segments.subList(count, segments.size()));
-      var gap =
-          new DeliveryGap(
-              before.getCount() == 0 ? 1 : before.getMax() + 1,
-              after.getCount() == 0 ? Long.MAX_VALUE : after.getMin() - 1);
+      long firstNumber = before.getCount() == 0 ? 1 : before.getMax() + 1;
+      boolean hasEnd = after.getCount() > 0 && after.getMin() >= firstNumber;
+      var gap = new DeliveryGap(firstNumber, hasEnd ? after.getMin() - 1 : Long.MAX_VALUE);
       if (gap.firstBatchNumber() <= gap.lastBatchNumber() && !gaps.contains(gap)) {
         gaps.add(gap);
       }

@@ -279,6 +279,19 @@ class DeliveryRecordTest {
     crashed.onClose();
   }
 
+  @Test
+  void namesBatchesAfterCrashIfRestoreHasLoweredBatchNumbers() throws IOException {
+    DeliveryRecordWriter crashed = startWriterWithKey(20);
+    crashed.doWork();
+
+    startWriterWithKey(15).onClose();
+
+    assertEquals(
+        List.of(new DeliveryGap(21, Long.MAX_VALUE)),
+        DeliveryCrashMarker.listPossibleGaps(directory));
+    crashed.onClose();
+  }
+
   private DeliveryRecordWriter startWriterWithKey(long batchNumber) {
     var recorder = new DeliveryRecorder();
     var writer =

@@ -1,0 +1,11 @@
+# A restore hid a relay's crash from `deliveries`
+
+Found by an independent model tester of the operator's tools, on real processes.
+
+**Symptom.** A relay lost power, and the cluster was then restored. For a batch that a firm had received in the last 100 ms, `deliveries --batch` printed neither a row nor the warning about the crash.
+
+**Cause.** The warning covers the batches between the last key before the crash and the first after it. After a restore that range was empty.
+
+**Fix.** If the numbers have not risen, the range has no end.
+
+**Test.** `DeliveryRecordTest.namesBatchesAfterCrashIfRestoreHasLoweredBatchNumbers` failed first.
