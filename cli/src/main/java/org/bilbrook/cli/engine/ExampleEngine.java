@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.client.gateway.GatewayClient;
@@ -34,27 +36,30 @@ import org.jspecify.annotations.Nullable;
  * Reads the order as a participant, and publishes each result exactly once without storing
  * anything.
  *
- * <p>The market is a deterministic function of the feed, so result {@code n} is always the same,
- * and it is published as gateway sequence number {@code n}. Every engine starts as a standby: it
- * replays the feed, and keeps the results that it has not yet seen there. Once it is live and no
- * other engine is, its logon returns the first number that the log lacks, and it publishes from
- * there. A production engine would start from its saved state.
+ * <p>The market is a deterministic function of the feed, so result {@code n} is always the same.
+ * Every engine starts as a standby: it replays the feed, and keeps the results that it has not yet
+ * seen there. Once it is live and no other engine is, it logs on and reads its predecessor's last
+ * outcomes. When the feed has shown the last acknowledged result, it publishes the remaining ones.
+ * A production engine would start from its saved state.
  */
 public final class ExampleEngine implements FeedListener {
   private static final long BACKPRESSURE_WAIT_NS = 1_000_000;
   private static final long LOGON_INTERVAL_MS = 250;
 
-  private record Result(long number, ResultLabel label, String text) {}
+  private record Result(ResultLabel label, String text) {}
 
   private final Market market;
   private final BlockingQueue<String> stopReasons = new LinkedBlockingQueue<>();
   private final ArrayDeque<Result> unpublishedResults = new ArrayDeque<>();
   private final int gatewayId;
   private @Nullable GatewayClient publisher;
-  private long resultCount;
 
-  /** The number of this gateway's results that the log had at the logon. */
-  private long publishedCount;
+  // The number of this gateway's results that the feed has shown, and the last one's sequence.
+  private long seenCount;
+  private long lastSeenSequence;
+
+  /** The sequence number of this gateway's last result that the log had at the logon. */
+  private long lastPublishedSequence = Long.MAX_VALUE;
 
   private ExampleEngine(int gatewayId, Map<String, Instant> closureTimes) {
     market = new Market(this::addResult, closureTimes);
@@ -85,10 +90,13 @@ public final class ExampleEngine implements FeedListener {
         if (reason != null) {
           return reason;
         }
+        var outcomes = new Outcomes();
         try (GatewayClient client =
-            feed.getState() == FeedState.LIVE ? engine.tryLogOn(settings) : null) {
+            feed.getState() == FeedState.LIVE ? engine.tryLogOn(settings, outcomes) : null) {
           if (client != null) {
-            engine.startPublishing(client);
+            if (engine.awaitEarlierOutcomes(client)) {
+              engine.startPublishing(client, outcomes.lastSequence);
+            }
             return engine.stopReasons.take();
           }
         }
@@ -120,7 +128,7 @@ public final class ExampleEngine implements FeedListener {
         market.cancelOrders(batch.getGatewayId(index));
       }
     }
-    if (publisher == null) {
+    if (lastSeenSequence < lastPublishedSequence) {
       skipPublishedResults(delivery.getResults());
     }
     publishResults();
@@ -132,11 +140,12 @@ public final class ExampleEngine implements FeedListener {
   }
 
   /** Returns null unless the logon succeeds, as while another engine is live or no ingress is. */
-  private @Nullable GatewayClient tryLogOn(GatewaySettings settings)
+  private @Nullable GatewayClient tryLogOn(GatewaySettings settings, Outcomes outcomes)
       throws GatewayException, InterruptedException {
-    var outcomes = new Outcomes();
     try {
-      GatewayClient client = GatewayClient.connect(settings, outcomes);
+      // A refusal also takes a gateway sequence number, so no unseen result has a lower one.
+      GatewayClient client =
+          GatewayClient.connect(settings.withOutcomesFrom(getSeenCount() + 1), outcomes);
       var _ = outcomes.stopReason.thenAccept(stopReasons::add);
       return client;
     } catch (GatewayException e) {
@@ -161,26 +170,45 @@ public final class ExampleEngine implements FeedListener {
               "the result with sequence number %d differs from this engine's; its publisher had other rules or gate closures"
                   .formatted(results.getSequence()));
         }
+        seenCount++;
+        lastSeenSequence = results.getSequence();
       }
     }
   }
 
-  private synchronized void startPublishing(GatewayClient client) {
+  private synchronized long getSeenCount() {
+    return seenCount;
+  }
+
+  /** Returns false if the engine must stop first. */
+  private boolean awaitEarlierOutcomes(GatewayClient client)
+      throws GatewayException, InterruptedException {
+    while (stopReasons.isEmpty()) {
+      try {
+        client.awaitOutcomes(Duration.ofMillis(LOGON_INTERVAL_MS));
+        return true;
+      } catch (TimeoutException _) {
+        // The service is in an outage.
+      }
+    }
+    return false;
+  }
+
+  private synchronized void startPublishing(GatewayClient client, long lastSequence) {
     publisher = client;
-    publishedCount = client.getNextGatewaySequence() - 1;
+    lastPublishedSequence = lastSequence;
     publishResults();
   }
 
   private void addResult(ResultLabel label, String text) {
-    unpublishedResults.addLast(new Result(++resultCount, label, text));
+    unpublishedResults.addLast(new Result(label, text));
   }
 
   private void publishResults() {
-    while (publisher != null && !unpublishedResults.isEmpty()) {
-      Result result = unpublishedResults.removeFirst();
-      if (result.number() > publishedCount) {
-        submitResult(publisher, result);
-      }
+    while (publisher != null
+        && lastSeenSequence >= lastPublishedSequence
+        && !unpublishedResults.isEmpty()) {
+      submitResult(publisher, unpublishedResults.removeFirst());
     }
   }
 
@@ -199,13 +227,28 @@ public final class ExampleEngine implements FeedListener {
   private static final class Outcomes implements GatewayListener {
     final CompletableFuture<String> stopReason = new CompletableFuture<>();
     volatile boolean isRejected;
+    volatile long lastSequence;
+    private long firstOwnGatewaySequence;
 
     @Override
-    public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {}
+    public void onLoggedOn(long nextGatewaySequence) {
+      firstOwnGatewaySequence = nextGatewaySequence;
+    }
+
+    /** The feed is live, so it has shown every result whose outcome retention has deleted. */
+    @Override
+    public void onOutcomesExpired(long firstGatewaySequence, long endGatewaySequence) {}
+
+    @Override
+    public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
+      lastSequence = sequence;
+    }
 
     @Override
     public void onRefused(long gatewaySequence, RefusalReason reason) {
-      stopReason.complete("result " + gatewaySequence + " was refused: " + reason);
+      if (gatewaySequence >= firstOwnGatewaySequence) {
+        stopReason.complete("result " + gatewaySequence + " was refused: " + reason);
+      }
     }
 
     @Override

@@ -1,24 +1,34 @@
 package org.bilbrook.cli.engine;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.bilbrook.client.Credentials;
+import org.bilbrook.client.gateway.GatewayClient;
 import org.bilbrook.client.gateway.GatewayException;
+import org.bilbrook.client.gateway.GatewayListener;
 import org.bilbrook.client.gateway.GatewaySettings;
+import org.bilbrook.client.participant.FeedListener;
 import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.local.LocalCluster;
+import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.protocol.ResultCursor;
+import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.admin.FirmSpec;
@@ -78,6 +88,68 @@ class ExampleEngineTest {
       String reason = ExampleEngine.runEngine(credentials, Map.of());
 
       assertTrue(reason.contains("sequence number 1 differs"), reason);
+    }
+  }
+
+  @Test
+  void omitsNoResultAfterRefusalOnItsGateway(@TempDir Path directory) throws Exception {
+    var topology = LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1);
+    try (var cluster = LocalCluster.start(directory, topology)) {
+      cluster.awaitReady(LocalCluster.START_TIMEOUT);
+      var roles = Set.of(FirmRole.PUBLISHER, FirmRole.PARTICIPANT);
+      Credentials credentials =
+          cluster
+              .addFirms(List.of(new FirmSpec("engine", roles, 1, Firm.NO_RATE_LIMIT)))
+              .getFirst();
+      var refusals = new LinkedBlockingQueue<RefusalReason>();
+      var listener =
+          new GatewayListener() {
+            @Override
+            public void onAcknowledged(long gatewaySequence, long sequence, long boundNs) {}
+
+            @Override
+            public void onRefused(long gatewaySequence, RefusalReason reason) {
+              refusals.add(reason);
+            }
+          };
+      try (var client =
+          GatewayClient.connect(GatewaySettings.create(credentials).asPublisher(), listener)) {
+        client.submitResult(ResultLabel.forRecipient("misspelled"), new byte[1]);
+        refusals.take();
+      }
+
+      assertEquals(List.of("Q48"), runUntilResults(credentials, 1, "Q48"));
+      assertEquals(List.of("Q48", "Q49"), runUntilResults(credentials, 2, "Q48", "Q49"));
+    }
+  }
+
+  /** Runs an engine that closes {@code products}, and returns the topics of the first results. */
+  private static List<String> runUntilResults(
+      Credentials credentials, int resultCount, String... products) throws InterruptedException {
+    Map<String, Instant> closureTimes = new HashMap<>();
+    for (int index = 0; index < products.length; index++) {
+      closureTimes.put(products[index], Instant.ofEpochSecond(index));
+    }
+    var topics = new LinkedBlockingQueue<String>();
+    FeedListener listener =
+        delivery -> {
+          for (ResultCursor results = delivery.getResults(); results.next(); ) {
+            topics.add(String.valueOf(results.getTopic()));
+          }
+        };
+    Runnable engine =
+        new FutureTask<>(() -> topics.add(ExampleEngine.runEngine(credentials, closureTimes)));
+    Thread thread = Thread.ofPlatform().start(engine);
+    var settings = ParticipantSettings.createDefault().withStartSequence(1);
+    try (var _ = ParticipantClient.start(credentials, settings, listener)) {
+      List<String> received = new ArrayList<>();
+      while (received.size() < resultCount) {
+        received.add(topics.take());
+      }
+      return received;
+    } finally {
+      thread.interrupt();
+      thread.join();
     }
   }
 
