@@ -60,7 +60,7 @@ Accuracy with it, and a market between real hosts, were not measured.
 
 ## The probe rate under load
 
-A limit of 10 ms on the intervals of frames and replies keeps 100 probes a second, but `CpuShortageTest.excessLoadKeepsGoodput` then reaches 72% of
+A limit of 10 ms on the intervals of frames and replies keeps 100 probes a second, but `ExcessLoadTest.excessLoadKeepsGoodput` then reaches 72% of
 its best goodput, where 90% is required. We had guessed that shorter runs slowed the leader. The timeline shows otherwise: the workers, with 300 gateways each,
 are saturated, and the leader uses under half of its CPU. With frames every 10 ms and replies every 20 ms the test passes. So separate probe messages would not
 help, and a steady rate in both directions needs cheaper replies or more workers.

@@ -65,15 +65,14 @@ against 1,496 ms in one before. Goodput was 96 to 105% of that measured just abo
 - The first version kept four median commit times as the base delay. On 100 hosts the leader's link was saturated, commits took 139 ms at the median, and a backlog of 0.7 to 1.5 s stood for 10 s before any refusal.
   The simulation showed that the link's queue raises the commit time, and so its own target. `CommitDelayMeter` has not run on many hosts.
 - Exempting only twice the capacity during a stall shortened a surge's wait from 1,180 to 1,070 ms, and was removed.
-- A floor of 10% for the admitted rate refused light senders behind slow commits. At 25%, a loss of two thirds of the capacity took over 2 s to drain. The floor is 20%, down from 30%.
+- A floor of 10% for the admitted rate refused light senders behind slow commits. At 25%, a loss of two thirds of the capacity took over 2 s to drain. The floor was 20%, until [a rule for light senders](bugs/stall-in-overload-refuses-light-senders.md) replaced it.
 - The base queue of 256 KiB was 300 ms at a low capacity. It is now at most 50 ms.
 
 ## What remains
 
 - The aim was to remove a controller. The peak rate is gone, but the start of an overload has more rules than before.
 - Lost time that comes in long stalls is answered late, since each stall could be the last: see the first table.
-- At two thirds of lost capacity, with duty cycles of 300 ms and more, the first outcomes took 1.4 to 2.2 s in the simulation. Three of six seeds still exceeded 500 ms after 2 s.
-- A load that starts at the peak rate on cold JVMs is a surge. On 100 hosts, 270,000 orders were refused in its first second.
+- At two thirds of lost capacity, with duty cycles of 300 ms and more, the first outcomes took 1.4 to 2.2 s in the simulation. Three of six seeds exceeded 500 ms after 2 s, until [later changes](bugs/overload-tests-are-marginal.md).
 - A full restart still refuses about 3 million orders at the peak rate: 3.0 million in one void run on a busy host, after 4 s without outcomes. That backlog exceeds 3 s of a cold leader's capacity.
-- For 3 s after an overload nothing is exempt, so a stall then refuses orders.
+- For 3 s after an overload nothing is exempt, so a stall then refuses orders, except those of light senders.
 - A surge in the second after a failover is shed only after that second.

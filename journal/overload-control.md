@@ -61,7 +61,7 @@ The slowest outcome then took 496 to 618 ms in nine seeds, against under 300 ms 
 | Start every overload at a shorter queue | Not built: after an ingress fails, the survivor's doubled rate and the resends would be shed |
 | **Start at 120 ms if the demand, without resent orders, is three times the peak rate** | 345 to 453 ms in eight seeds, with and without a pause of 1 s before the surge |
 
-The test is `CpuShortageTest.excessLoadAfterLoadNearCapacityIsRefusedQuickly`. Its earlier load is just below the capacity, whereas that of the first figures was just above.
+The test is `ExcessLoadTest.excessLoadAfterLoadNearCapacityIsRefusedQuickly`. Its earlier load is just below the capacity, whereas that of the first figures was just above.
 
 ## Wrong guesses
 

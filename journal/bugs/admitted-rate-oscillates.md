@@ -1,7 +1,7 @@
 # The admitted rate oscillated when commits were slow
 
 **Fixed.** With 150 ms for each log write and four times the capacity offered, goodput fell to 82% of the best, or light senders were refused.
-`CpuShortageTest.commitDelayDoesNotLowerAdmittedRate` failed for some seeds, which changed with unrelated commits.
+`ExcessLoadTest.commitDelayDoesNotLowerAdmittedRate` failed for some seeds, which changed with unrelated commits.
 
 ## Causes
 

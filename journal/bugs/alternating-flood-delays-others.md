@@ -20,4 +20,4 @@ Each row has three clusters and three floods of 5 s, at one to two million order
 On 8 idle CPUs it was 23 and 65 ms at a million a second, against 47 ms in groups. No order of the other firm was refused.
 A cap on runs would refuse permitted cancels again, and was not built. A rate limit for the firm bounds its accepted cancels, and so its runs.
 
-**Test.** None. The delay was seen only with real processes.
+**Test.** `AlternatingFloodTest` is an expected failure. It limits the path to the leader in virtual time, so that the runs' headers make an overload of a flood that is none in groups.

@@ -13,4 +13,4 @@ The full job's collector load of 0.5 to 0.9 cores was not reproduced.
 
 **Fix.** [A backlog that grows or stands while the leader commits is overload](../overload-capacity.md).
 
-**Test.** `CpuShortageTest.lossOfReplicaCpuIsAnsweredQuickly` and `lossOfHalfTheCpuNearCapacityKeepsGoodputAndLatency`, and `CapacityChangeTest`. With real processes at 1.5 million orders a second, and a third of that capacity missing, the slowest outcome took 436 ms, against 4.7 to 4.9 s in 0.4.0.
+**Test.** `CapacityLossTest.lossOfReplicaCpuIsAnsweredQuickly` and `lossOfHalfTheCpuNearCapacityKeepsGoodputAndLatency`, and `CapacityChangeTest`. With real processes at 1.5 million orders a second, and a third of that capacity missing, the slowest outcome took 436 ms, against 4.7 to 4.9 s in 0.4.0.

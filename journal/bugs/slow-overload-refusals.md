@@ -8,4 +8,4 @@ peak drove the limit below the light senders' rates. A heavy sender's frames tha
 
 **Fix.** [A controller of the queue's length](../overload-control.md).
 
-**Tests.** `CpuShortageTest.excessLoadIsRefusedQuicklyAsOverloadedAndSparesLightSenders`, whose two parts failed before.
+**Tests.** `ExcessLoadTest.excessLoadIsRefusedQuicklyAsOverloadedAndSparesLightSenders`, whose two parts failed before.

@@ -8,4 +8,4 @@ that reaches the window eventually.
 
 **Fix.** The tolerance grows by the peers' recent peak lag, as it already did for ingresses, so a lag that a peer has also had does not accumulate.
 
-**Test.** `CpuShortageTest.stealTimeCausesNoAction`, which failed before.
+**Test.** `StealTimeTest.stealTimeCausesNoAction`, which failed before.

@@ -32,6 +32,12 @@ final class DatagramPath {
   /** The backoff grows on a path that loses more than one in this many datagrams. */
   private static final int DATAGRAMS_PER_BACKOFF_HALVING = 4096;
 
+  /**
+   * A worker that is behind sends no Status. It must read each datagram by itself, whereas one read
+   * takes all frames that wait on the stream, so samples and copies would keep it behind.
+   */
+  private static final long MAX_STATUS_AGE_NS = MILLISECONDS.toNanos(50);
+
   private enum State {
     SUSPENDED,
     AWAITING_CONFIRMATION,
@@ -54,6 +60,7 @@ final class DatagramPath {
   private int lostCount;
   private long backoffNs = MIN_BACKOFF_NS;
   private long testDueNs;
+  private long statusTimeNs;
 
   /** {@code sessionCipher} has a new key, or is null if the ingress receives no datagrams. */
   void startSession(@Nullable DatagramCipher sessionCipher, long nowNs) {
@@ -64,6 +71,7 @@ final class DatagramPath {
     remainingSampleCount = SAMPLE_COUNT;
     lostCount = 0;
     backoffNs = MIN_BACKOFF_NS;
+    statusTimeNs = nowNs;
     // After a failover, samples would add to the worker's load of logons and resent orders.
     testDueNs = nowNs + backoffNs;
   }
@@ -76,8 +84,8 @@ final class DatagramPath {
    * Returns whether a copy of a frame on the stream is likely to arrive. Its loss does no harm. A
    * copy that overtakes queued frames would be discarded for the gap.
    */
-  boolean canSendCopy(Connection connection) {
-    return hasDatagrams(connection)
+  boolean canSendCopy(Connection connection, long nowNs) {
+    return canSendExtraDatagram(connection, nowNs)
         && connection.getQueuedBytes() == 0
         && lastNumber - confirmedNumber < SAMPLE_COUNT;
   }
@@ -94,6 +102,7 @@ final class DatagramPath {
   }
 
   void applyStatus(StatusDecoder status, long nowNs) {
+    statusTimeNs = nowNs;
     confirmedNumber = status.datagramNumber();
     if (status.lostDatagramCount() != lostCount) {
       lostCount = status.lostDatagramCount();
@@ -113,7 +122,7 @@ final class DatagramPath {
    * @param firstSequence the sequence number of that frame's first order
    */
   void testPath(Connection connection, long probeMonotonicNs, long firstSequence, long nowNs) {
-    if (!hasDatagrams(connection) || nowNs - testDueNs < 0) {
+    if (!canSendExtraDatagram(connection, nowNs) || nowNs - testDueNs < 0) {
       return;
     }
     if (state == State.AWAITING_CONFIRMATION) {
@@ -144,8 +153,10 @@ final class DatagramPath {
     }
   }
 
-  private boolean hasDatagrams(Connection connection) {
-    return cipher != null && connection instanceof DatagramSender;
+  private boolean canSendExtraDatagram(Connection connection, long nowNs) {
+    return cipher != null
+        && connection instanceof DatagramSender
+        && nowNs - statusTimeNs <= MAX_STATUS_AGE_NS;
   }
 
   private void startBackoff(long nowNs) {

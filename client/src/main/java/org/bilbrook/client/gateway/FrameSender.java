@@ -204,7 +204,7 @@ final class FrameSender {
       sendAsDatagram(connection, probe, confirmedSequence, nowNs);
       recordSendDelay(connection);
     } else {
-      if (isFollowUpDue && canUseDatagram() && datagrams.canSendCopy(connection)) {
+      if (isFollowUpDue && canUseDatagram() && datagrams.canSendCopy(connection, nowNs)) {
         // A datagram is microseconds faster, so probes on the stream alone would bias this clock.
         writeDatagram(connection, probe, confirmedSequence);
       }

@@ -15,7 +15,7 @@ final class ExcessMeter {
   /** A shorter stall does measure the capacity if it directly follows a stall or an overload. */
   private static final long MIN_OUTAGE_NS = MILLISECONDS.toNanos(1000);
 
-  /** If successive stalls leave only this share of the demand, a further gap ends the exemption. */
+  /** If the resolved rate is below this share of the demand, a gap after a stall is not exempt. */
   private static final double SHORTAGE_SHARE = 0.7;
 
   /** An exempt backlog must shrink at least with this time constant. */
@@ -85,10 +85,16 @@ final class ExcessMeter {
         return excessLength + growthLength;
       }
       boolean isShortage =
-          stallCount > 1
-              && elapsedNs > LeaderRates.IN_FLIGHT_AGE_NS
+          stallCount > 0
+              && elapsedNs > LeaderRates.IN_FLIGHT_AGE_NS + baseDelayNs
               && rates.getResolvedBytesPerNs() < SHORTAGE_SHARE * demandBytesPerNs;
-      return isShortage && !isInGrace(nowNs) ? (double) backlogLength : 0;
+      // A stall explains only the growth at a load that the leader could have carried.
+      double surgeLength =
+          growthLength
+              - OverloadDetector.MIN_SURGE_FACTOR * rates.getCapacityBytesPerNs() * elapsedNs;
+      boolean isSurge =
+          surgeLength > 0 && excessLength + surgeLength > OverloadDetector.BURST_LENGTH;
+      return (isShortage || isSurge) && !isInGrace(nowNs) ? (double) backlogLength : 0;
     }
     boolean isStall = elapsedNs > rates.scaleDurationNs(MAX_PROGRESS_GAP_NS);
     if (elapsedNs > rates.scaleDurationNs(MIN_OUTAGE_NS)) {

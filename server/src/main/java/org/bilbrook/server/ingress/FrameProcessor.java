@@ -122,8 +122,10 @@ final class FrameProcessor {
     long timeSinceReplyNs = nowNs - session.lastReplyTimeNs;
     // The frames of one read share a receive time, and one reply serves such a backlog.
     boolean isAnswered = timeSinceReplyNs == 0 && nowNs - drainTimeNs > pacer.getIntervalNs();
-    return (pacer.countFrame(session.pace, hasOutcomes, timeSinceReplyNs) && !isAnswered)
-        || (!session.isPublisher() && pacer.isAnnouncementUrgent(session.pace));
+    boolean isDue =
+        pacer.countFrame(session.pace, hasOutcomes, timeSinceReplyNs)
+            || (!session.isPublisher() && pacer.isAnnouncementUrgent(session.pace));
+    return isDue && !isAnswered;
   }
 
   /** Removes what has arrived on the other channel; returns false if the frame has nothing new. */

@@ -451,6 +451,7 @@ public final class IngressWorker implements Agent {
     public void onSourceAccepted(Map<Long, Integer> gatewayIdsBySession) {
       confirmationLimits.setLimitedGateways(new BitSet());
       fragments.rewindFragments();
+      detector.recordNewLeader(clock.nanoTime());
       if (fragments.getRetainedBytes() > 0) {
         catchUp.recordOutage(clock.nanoTime());
       }

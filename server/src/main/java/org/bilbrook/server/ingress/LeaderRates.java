@@ -25,6 +25,7 @@ final class LeaderRates {
   private static final long MAX_BURST_QUEUE_NS = MILLISECONDS.toNanos(2000);
 
   private long queueDurationNs;
+  private long previousBacklogAgeNs;
   private double fastBytesPerNs;
   private double slowBytesPerNs;
 
@@ -73,9 +74,13 @@ final class LeaderRates {
       long backlogAgeNs) {
     fastBytesPerNs =
         computeAverage(fastBytesPerNs, resolvedLength, FAST_TIME_CONSTANT_NS, elapsedNs);
-    slowBytesPerNs =
-        computeAverage(
-            slowBytesPerNs, resolvedLength, scaleDurationNs(SLOW_TIME_CONSTANT_NS), elapsedNs);
+    // A slow leader can resolve a long queue in one burst, which took it that queue's age.
+    double slowTimeConstantNs =
+        Math.max(
+            scaleDurationNs(SLOW_TIME_CONSTANT_NS),
+            resolvedLength > slowBytesPerNs * elapsedNs ? (double) previousBacklogAgeNs : 0);
+    previousBacklogAgeNs = backlogAgeNs;
+    slowBytesPerNs = computeAverage(slowBytesPerNs, resolvedLength, slowTimeConstantNs, elapsedNs);
     equalShareBytesPerNs =
         computeAverage(equalShareBytesPerNs, equalShareLength, FAST_TIME_CONSTANT_NS, elapsedNs);
     baseDelayNs +=
@@ -97,7 +102,8 @@ final class LeaderRates {
     }
   }
 
-  private static double computeAverage(
+  /** Returns an exponential moving average after {@code length} bytes in {@code elapsedNs}. */
+  static double computeAverage(
       double bytesPerNs, long length, double timeConstantNs, long elapsedNs) {
     return (bytesPerNs * timeConstantNs + length) / (timeConstantNs + elapsedNs);
   }

@@ -1,6 +1,7 @@
 package org.bilbrook.server.ingress;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.bilbrook.server.ingress.LeaderRates.computeAverage;
 
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +12,16 @@ import java.util.List;
  * refused first.
  */
 final class LoadShedder {
-  private static final long PEAK_DEMAND_TIME_CONSTANT_NS = MILLISECONDS.toNanos(1000);
+  private static final double PEAK_DEMAND_TIME_CONSTANT_NS = (double) MILLISECONDS.toNanos(1000);
+
+  /** Much longer than a stall, and short enough to follow a lasting loss of capacity. */
+  private static final double PEAK_RESOLVED_TIME_CONSTANT_NS = (double) MILLISECONDS.toNanos(5000);
+
+  /**
+   * A session is light below this part of an equal share of the worker's recent throughput. The
+   * rest of that throughput drains the backlog.
+   */
+  private static final double LIGHT_SESSION_SHARE = 0.5;
 
   /** While memory is short, the sessions have equal shares of this backlog outside the limit. */
   private static final long MAX_RESERVED_LENGTH = 1 << 20;
@@ -29,6 +39,11 @@ final class LoadShedder {
    */
   private long exemptBacklogBytes;
 
+  /** Replaces that length for a session whose mean demand is below {@link #lightBytesPerNs}. */
+  private long lightExemptBacklogBytes;
+
+  private double lightBytesPerNs;
+  private double peakResolvedBytesPerNs;
   private double fairBytesPerNs = Double.POSITIVE_INFINITY;
   private double peakDemandBytesPerNs;
   private long periodStartNs;
@@ -51,12 +66,13 @@ final class LoadShedder {
     if (!session.handover.isResending()) {
       session.load.recordDemand(length);
     }
-    return session.load.admitBytes(length, byteLimit, exemptBacklogBytes);
+    return session.load.admitBytes(
+        length, byteLimit, isLight(session) ? lightExemptBacklogBytes : exemptBacklogBytes);
   }
 
   /** Returns whether {@code session} offers more than an overload leaves it. */
   boolean isAboveFairRate(GatewaySession session) {
-    return session.load.getDemandBytesPerNs() > fairBytesPerNs;
+    return session.load.getDemandBytesPerNs() > fairBytesPerNs && !isLight(session);
   }
 
   /**
@@ -79,9 +95,12 @@ final class LoadShedder {
     peakDemandBytesPerNs =
         Math.max(
             demandBytesPerNs,
-            peakDemandBytesPerNs
-                * PEAK_DEMAND_TIME_CONSTANT_NS
-                / (PEAK_DEMAND_TIME_CONSTANT_NS + elapsedNs));
+            computeAverage(peakDemandBytesPerNs, 0, PEAK_DEMAND_TIME_CONSTANT_NS, elapsedNs));
+    peakResolvedBytesPerNs =
+        Math.max(
+            detector.getResolvedBytesPerNs(),
+            computeAverage(peakResolvedBytesPerNs, 0, PEAK_RESOLVED_TIME_CONSTANT_NS, elapsedNs));
+    lightBytesPerNs = 0;
     fairBytesPerNs = Double.POSITIVE_INFINITY;
     byteLimit = Long.MAX_VALUE;
     exemptBacklogBytes = Long.MAX_VALUE;
@@ -104,8 +123,22 @@ final class LoadShedder {
               EXEMPT_MEAN_BACKLOG_SHARE
                   * fragments.getBacklogLength()
                   / Math.max(1, sessions.size()));
+      // A stall lowers the fair rate, and raises a light session's backlog to the mean, since the
+      // heavy ones are limited. So a light session may queue its rate for the backlog's whole age.
+      lightBytesPerNs =
+          LIGHT_SESSION_SHARE
+              * Math.min(peakDemandBytesPerNs, peakResolvedBytesPerNs)
+              / Math.max(1, sessions.size());
+      double lightBacklogBytes =
+          lightBytesPerNs * (fragments.getBacklogAgeNs(nowNs) + detector.getTargetDelayNs());
+      lightExemptBacklogBytes =
+          Math.min(exemptBacklogBytes, (long) Math.max(fairBacklogBytes, lightBacklogBytes));
       exemptBacklogBytes = Math.min(exemptBacklogBytes, (long) fairBacklogBytes);
     }
+  }
+
+  private boolean isLight(GatewaySession session) {
+    return session.load.getMeanDemandBytesPerNs() < lightBytesPerNs;
   }
 
   private static double computeFairRate(

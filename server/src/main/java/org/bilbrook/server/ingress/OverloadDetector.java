@@ -15,7 +15,7 @@ final class OverloadDetector {
   private static final long TARGET_QUEUE_NS = MILLISECONDS.toNanos(120);
 
   /** The time constant with which the admitted rate corrects the queue's length. */
-  private static final long CORRECTION_TIME_NS = MILLISECONDS.toNanos(300);
+  private static final long CORRECTION_TIME_NS = MILLISECONDS.toNanos(200);
 
   /** The excess at which an overload starts. At half the capacity, it takes twice as long. */
   private static final long MAX_QUEUE_NS = MILLISECONDS.toNanos(230);
@@ -33,7 +33,14 @@ final class OverloadDetector {
    * From this multiple of the capacity to the next, that excess falls to the target, because it
    * grows further while shedding starts. The gateways of a failed ingress only double the demand.
    */
-  private static final double MIN_SURGE_FACTOR = 2;
+  static final double MIN_SURGE_FACTOR = 2;
+
+  /**
+   * For this long after a surge has started an overload, the orders in flight follow the leader's
+   * reading, which shows the higher rate one commit delay before the outcomes do. Later it would
+   * only fill the queue of a saturated link.
+   */
+  private static final long SURGE_START_NS = MILLISECONDS.toNanos(1000);
 
   /**
    * Every worker may queue this much beyond the target. Being equal for all, it moves their rates
@@ -45,7 +52,7 @@ final class OverloadDetector {
   private static final long MAX_BASE_QUEUE_NS = MILLISECONDS.toNanos(50);
 
   /** A burst in a quiet market exceeds every earlier rate, which is then not the leader's limit. */
-  private static final long BURST_LENGTH = 2 << 20;
+  static final long BURST_LENGTH = 2 << 20;
 
   /** The allowance for a burst falls to 0 at this age, by which the rate is a measured limit. */
   private static final long MAX_BURST_AGE_NS = MILLISECONDS.toNanos(100);
@@ -61,15 +68,14 @@ final class OverloadDetector {
   /** For this long after an overload, no backlog becomes exempt. */
   private static final long OVERLOAD_MEMORY_NS = MILLISECONDS.toNanos(3000);
 
-  /** Leaves capacity for light senders behind any backlog. */
-  private static final double MIN_ADMITTED_SHARE = 0.2;
-
   private final LeaderRates rates = new LeaderRates();
   private final Backlog backlog;
   private final ExcessMeter excess;
+  private final ColdPeriod coldPeriod;
   private boolean isOverloaded;
   private double maxSlotLagNs;
   private long periodStartNs;
+  private long surgeTimeNs;
 
   /** When the demand last exceeded the admitted rate. One burst of outcomes ends no overload. */
   private long limitTimeNs;
@@ -77,8 +83,10 @@ final class OverloadDetector {
   OverloadDetector(Backlog backlog, long nowNs) {
     this.backlog = backlog;
     excess = new ExcessMeter(backlog, rates, nowNs);
+    coldPeriod = new ColdPeriod(backlog, nowNs);
     periodStartNs = nowNs;
     limitTimeNs = nowNs - OVERLOAD_MEMORY_NS;
+    surgeTimeNs = nowNs - SURGE_START_NS;
   }
 
   boolean isOverloaded() {
@@ -90,19 +98,26 @@ final class OverloadDetector {
     return TARGET_QUEUE_NS + rates.getBaseDelayNs();
   }
 
+  double getResolvedBytesPerNs() {
+    return rates.getResolvedBytesPerNs();
+  }
+
   /** Returns the rate that brings the queue to its target. */
   double computeAdmittedBytesPerNs() {
     double correctionBytesPerNs =
         (computeTargetLength() - backlog.getBacklogLength())
             / rates.scaleDurationNs(CORRECTION_TIME_NS);
-    double resolvedBytesPerNs = rates.getResolvedBytesPerNs();
-    return Math.max(
-        resolvedBytesPerNs + correctionBytesPerNs, MIN_ADMITTED_SHARE * resolvedBytesPerNs);
+    return Math.max(0, rates.getResolvedBytesPerNs() + correctionBytesPerNs);
   }
 
   /** Records that the leader has changed, or that the gateways of another worker are moving. */
   void recordFailover(long nowNs) {
     excess.recordFailover(nowNs);
+  }
+
+  /** Records that a leader has accepted this worker. It may not have had any load yet. */
+  void recordNewLeader(long nowNs) {
+    coldPeriod.restartPeriod(nowNs);
   }
 
   /** Records that the leader has read a mean of {@code length} further bytes from each worker. */
@@ -124,16 +139,23 @@ final class OverloadDetector {
             maxSlotLagNs * SLOT_LAG_MEMORY_NS / (SLOT_LAG_MEMORY_NS + nowNs - periodStartNs));
     periodStartNs = nowNs;
     boolean wasOverloaded = nowNs - limitTimeNs < OVERLOAD_MEMORY_NS;
-    double excessLength =
-        excess.measureExcess(demandBytesPerNs, slotLagNs + commitDelayNs, wasOverloaded, nowNs);
+    coldPeriod.updateStartTime(nowNs);
+    long baseDelayNs = slotLagNs + commitDelayNs;
+    double excessLength = excess.measureExcess(demandBytesPerNs, baseDelayNs, wasOverloaded, nowNs);
     long ageNs = backlog.getBacklogAgeNs(nowNs);
     if (isOverloaded) {
       reviewOverload(demandBytesPerNs, nowNs);
     } else if (ageNs > LeaderRates.IN_FLIGHT_AGE_NS
-        && excessLength > computeMaxExcessLength(ageNs, demandBytesPerNs)) {
+        && excessLength > computeMaxExcessLength(ageNs, demandBytesPerNs, baseDelayNs)
+        && (wasOverloaded
+            || excessLength
+                > coldPeriod.computeAllowedLength(rates.getCapacityBytesPerNs(), nowNs))) {
       isOverloaded = true;
       limitTimeNs = nowNs;
       rates.adoptFastRate();
+      if (demandBytesPerNs > MIN_SURGE_FACTOR * rates.getCapacityBytesPerNs()) {
+        surgeTimeNs = nowNs;
+      }
     }
   }
 
@@ -151,14 +173,18 @@ final class OverloadDetector {
 
   private double computeTargetLength() {
     double resolvedBytesPerNs = rates.getResolvedBytesPerNs();
-    double baseLength =
-        Math.max(resolvedBytesPerNs, rates.getEqualShareBytesPerNs()) * MAX_BASE_QUEUE_NS;
-    return Math.min(BASE_QUEUE_LENGTH, baseLength) + resolvedBytesPerNs * getTargetDelayNs();
+    double readBytesPerNs = Math.max(resolvedBytesPerNs, rates.getEqualShareBytesPerNs());
+    boolean isSurgeStarting = periodStartNs - surgeTimeNs < SURGE_START_NS;
+    return Math.min(BASE_QUEUE_LENGTH, readBytesPerNs * MAX_BASE_QUEUE_NS)
+        + (isSurgeStarting ? readBytesPerNs : resolvedBytesPerNs) * rates.getBaseDelayNs()
+        + resolvedBytesPerNs * TARGET_QUEUE_NS;
   }
 
-  private double computeMaxExcessLength(long ageNs, double demandBytesPerNs) {
+  private double computeMaxExcessLength(long ageNs, double demandBytesPerNs, long baseDelayNs) {
     double capacityBytesPerNs = rates.getCapacityBytesPerNs();
-    double delayNs = rates.getBaseDelayNs() + SLOT_LAG_FACTOR * maxSlotLagNs;
+    // The mean base delay stands still in a gap between outcomes, which late slots can cause.
+    double delayNs =
+        Math.max(rates.getBaseDelayNs(), (double) baseDelayNs) + SLOT_LAG_FACTOR * maxSlotLagNs;
     if (demandBytesPerNs < LIGHT_WORKER_SHARE * rates.getEqualShareBytesPerNs()) {
       return BASE_QUEUE_LENGTH
           + BURST_LENGTH

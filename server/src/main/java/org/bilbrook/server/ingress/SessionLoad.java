@@ -1,14 +1,19 @@
 package org.bilbrook.server.ingress;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.bilbrook.server.ingress.LeaderRates.computeAverage;
 
 /** One session's demand and backlog, by which {@link LoadShedder} limits it. */
 final class SessionLoad {
   /** Spans several frames at the longest frame interval. */
-  private static final long DEMAND_TIME_CONSTANT_NS = MILLISECONDS.toNanos(50);
+  private static final double DEMAND_TIME_CONSTANT_NS = (double) MILLISECONDS.toNanos(50);
+
+  /** Spans the burst that follows a stall of the gateway or of its worker. */
+  private static final double MEAN_DEMAND_TIME_CONSTANT_NS = (double) MILLISECONDS.toNanos(1000);
 
   private long offeredBytes;
   private double demandBytesPerNs;
+  private double meanDemandBytesPerNs;
 
   /** Length admitted in this period, plus the excess over the limits of earlier periods. */
   private long chargedBytes;
@@ -40,11 +45,16 @@ final class SessionLoad {
     return demandBytesPerNs;
   }
 
+  double getMeanDemandBytesPerNs() {
+    return meanDemandBytesPerNs;
+  }
+
   /** Ends a period of {@code elapsedNs}, in which the limit was {@code byteLimit}. */
   void endPeriod(long elapsedNs, long byteLimit) {
     demandBytesPerNs =
-        (demandBytesPerNs * DEMAND_TIME_CONSTANT_NS + offeredBytes)
-            / (DEMAND_TIME_CONSTANT_NS + elapsedNs);
+        computeAverage(demandBytesPerNs, offeredBytes, DEMAND_TIME_CONSTANT_NS, elapsedNs);
+    meanDemandBytesPerNs =
+        computeAverage(meanDemandBytesPerNs, offeredBytes, MEAN_DEMAND_TIME_CONSTANT_NS, elapsedNs);
     offeredBytes = 0;
     chargedBytes = Math.max(0, chargedBytes - byteLimit);
   }

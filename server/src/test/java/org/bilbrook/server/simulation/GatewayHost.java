@@ -143,6 +143,10 @@ final class GatewayHost extends SimulatedHost implements ClockSource {
     return departureCount;
   }
 
+  void resumeSubmitting() {
+    isSubmitting = true;
+  }
+
   void stopSubmitting() {
     isSubmitting = false;
   }

@@ -91,6 +91,10 @@ final class LoadedRun {
         .forEach(gateway -> gateway.setOpenLoopLoad(intervalNs, SCALE * ORDER_LENGTH));
   }
 
+  void setReplicaCoreCount(double coreCount) {
+    cluster.replicas.forEach(host -> cpusByMachine.get(host.name).setCoreCount(coreCount));
+  }
+
   void runForMs(long durationMs) {
     long endNs = simulation.getTimeNs() + durationMs * MILLISECOND_NS;
     while (simulation.getTimeNs() < endNs) {

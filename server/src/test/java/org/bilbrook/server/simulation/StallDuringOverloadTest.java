@@ -9,18 +9,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.bilbrook.server.setup.LocalTopology;
-import org.bilbrook.transport.ExpectedFailure;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All replicas pause while two gateways flood. They can commit over 300,000 orders a second. */
 class StallDuringOverloadTest {
   private static final int HEAVY_SENDER_COUNT = 2;
-  private static final long STALL_MS = 800;
 
-  @Test
-  @ExpectedFailure("journal/bugs/stall-in-overload-refuses-light-senders.md")
-  void refusesOnlyHeavySenders(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {400, 800})
+  void refusesOnlyHeavySenders(long stallMs, @TempDir Path directory) throws IOException {
     var run =
         new LoadedRun(
             ClusterTemplate.create(directory, LocalTopology.createDefault()),
@@ -28,12 +27,12 @@ class StallDuringOverloadTest {
             80_000);
     SimulatedCluster cluster = run.cluster;
     run.runForMs(2500);
-    cluster.replicas.forEach(host -> run.cpusByMachine.get(host.name).setCoreCount(0.25));
+    run.setReplicaCoreCount(0.25);
     long startNs = run.simulation.getTimeNs();
     run.setLoad(0, HEAVY_SENDER_COUNT, 500_000);
     run.runForMs(1200);
     cluster.replicas.forEach(host -> host.setPaused(true));
-    run.runForMs(STALL_MS);
+    run.runForMs(stallMs);
     cluster.replicas.forEach(host -> host.setPaused(false));
     run.runForMs(1200);
     cluster.gateways.forEach(GatewayHost::stopSubmitting);
