@@ -62,6 +62,8 @@ def encode_name(field: str, name: str) -> bytes:
         )
     if "\ufffd" in name:
         raise ValueError(f"the {field} {name!r} has U+FFFD, so it was decoded in the wrong charset")
+    if name.startswith("\ufeff"):
+        raise ValueError(f"the {field} {name!r} starts with a byte-order mark")
     return bytes([len(encoded)]) + encoded
 
 

@@ -42,3 +42,5 @@ def test_position_survives_serialization(items: tuple[Any, ...]) -> None:
 def test_refuses_topic_that_was_decoded_in_wrong_charset() -> None:
     with pytest.raises(ValueError, match="wrong charset"):
         encode_topics(["Z\ufffdrich"])
+    with pytest.raises(ValueError, match="byte-order mark"):
+        encode_topics(["\ufeffQ48"])

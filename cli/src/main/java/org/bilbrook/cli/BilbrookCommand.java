@@ -79,6 +79,7 @@ public final class BilbrookCommand {
     selectSubcommands(subcommands, arguments).forEach(root::addSubcommand);
     int exitStatus =
         root.setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
             .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
             .setExecutionStrategy(BilbrookCommand::executeCheckedArguments)
             .setExecutionExceptionHandler(BilbrookCommand::reportException)

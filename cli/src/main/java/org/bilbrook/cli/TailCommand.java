@@ -18,6 +18,7 @@ import org.bilbrook.client.participant.ParticipantClient;
 import org.bilbrook.client.participant.ParticipantSettings;
 import org.bilbrook.client.recording.SignedRecorder;
 import org.bilbrook.protocol.BatchView;
+import org.bilbrook.protocol.StreamNames;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -150,6 +151,7 @@ final class TailCommand implements Callable<Integer> {
     List<String> names =
         arguments.stream()
             .flatMap(argument -> Arrays.stream(argument.split(",")))
+            .map(name -> name.startsWith(StreamNames.BYTE_ORDER_MARK) ? name.substring(1) : name)
             .filter(name -> !name.isEmpty())
             .toList();
     for (String name : names) {

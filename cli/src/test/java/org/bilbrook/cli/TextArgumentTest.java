@@ -4,8 +4,12 @@ import static org.bilbrook.cli.CommandResult.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +31,18 @@ class TextArgumentTest {
   void splitsTopicsAtEveryComma() {
     assertEquals(
         List.of("5\"", "a b", "7\"", "C"), TailCommand.splitTopics(List.of("5\",a b,7\",", "C")));
+  }
+
+  @Test
+  void removesByteOrderMarkBeforeTopic() {
+    assertEquals(List.of("A", "B"), TailCommand.splitTopics(List.of("\uFEFFA,B")));
+  }
+
+  @Test
+  void readsNoFileForArgumentThatStartsWithAtSign(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("prices"), "4200");
+
+    assertRefused("@" + file, "status", "@" + file);
   }
 
   @Test

@@ -21,6 +21,9 @@ public final class StreamNames {
   /** What a decoder substitutes for invalid input. A client refuses a name that has it. */
   public static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
+  /** What the text of a file can start with. A client refuses a name that does. */
+  public static final String BYTE_ORDER_MARK = "\uFEFF";
+
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
@@ -45,6 +48,10 @@ public final class StreamNames {
       throw new IllegalArgumentException(
           "the %s \"%s\" has U+FFFD, so it was decoded in the wrong charset"
               .formatted(field, name));
+    }
+    if (name.startsWith(BYTE_ORDER_MARK)) {
+      throw new IllegalArgumentException(
+          "the %s \"%s\" starts with a byte-order mark, U+FEFF".formatted(field, name));
     }
     byte[] encoded = new byte[1 + bytes.length];
     encoded[0] = (byte) bytes.length;

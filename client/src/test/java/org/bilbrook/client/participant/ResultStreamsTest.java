@@ -55,6 +55,7 @@ class ResultStreamsTest {
   @Test
   void refusesTopicThatWasDecodedInWrongCharset() {
     assertThrows(IllegalArgumentException.class, () -> createStreams(List.of("Z\uFFFDrich")));
+    assertThrows(IllegalArgumentException.class, () -> createStreams(List.of("\uFEFFQ48")));
   }
 
   private static ResultStreams createStreams(List<String> topics) {
