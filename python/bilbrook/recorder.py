@@ -31,6 +31,14 @@ _MAX_STATUS_COUNT = 12
 _MAX_UNSIGNED_COUNT = 1 << 18
 
 
+def select_endpoint(endpoints: list[Endpoint], attempt_index: int) -> Endpoint:
+    """Each attempt goes to the next node, since the workers of one node mostly fail together."""
+    nodes = list(dict.fromkeys(endpoint.node for endpoint in endpoints))
+    round_index, node_index = divmod(attempt_index, len(nodes))
+    workers = [endpoint for endpoint in endpoints if endpoint.node == nodes[node_index]]
+    return workers[round_index % len(workers)]
+
+
 class Recorder:
     """Writes deliveries to `path`, which must not exist, with a checkpoint about once a second.
 
@@ -121,7 +129,7 @@ class Recorder:
         ) from self._last_failure
 
     async def _request_checkpoints(self) -> None:
-        """Any relay can supply any checkpoint, so a failure only selects the next endpoint."""
+        """Any relay can supply any checkpoint, so a failure only selects the next node."""
         try:
             for attempt_index in itertools.count():
                 # Any of the lists may be out of date.
@@ -132,7 +140,7 @@ class Recorder:
                 )
                 endpoints = list(dict.fromkeys(relays))
                 try:
-                    await self._use_endpoint(endpoints[attempt_index % len(endpoints)])
+                    await self._use_endpoint(select_endpoint(endpoints, attempt_index))
                 except CONNECTION_ERRORS as error:
                     self._report_failure(error, is_final=False)
                 await asyncio.sleep(_RETRY_DELAY_S)

@@ -21,6 +21,8 @@ from test_cluster import (
 )
 
 from bilbrook import Credentials, Gateway, Recorder, RecordingError, read_feed, read_recording
+from bilbrook.credentials import Endpoint
+from bilbrook.recorder import select_endpoint
 
 
 def run_command(*arguments: object) -> subprocess.CompletedProcess[str]:
@@ -151,6 +153,12 @@ def test_warns_and_then_signs_on_relay_that_its_credentials_lack(
     run_test(record_two_batches())
 
     assert len(list(read_recording(path, current.ca_certificate))) == 2
+
+
+def test_tries_each_node_before_its_next_worker() -> None:
+    endpoints = [Endpoint(f"relay-{1 + port // 4}", "host", port) for port in range(1, 5)]
+
+    assert [select_endpoint(endpoints, index).port for index in range(7)] == [1, 4, 2, 4, 3, 4, 1]
 
 
 def test_reads_recording_without_roles_only_with_signers() -> None:

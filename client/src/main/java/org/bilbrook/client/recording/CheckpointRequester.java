@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requests a recording's checkpoints on a standby connection of its own. Any relay can supply any
- * checkpoint, so after a failure it repeats the request at the next endpoint.
+ * checkpoint, so after a failure it repeats the request at the next node.
  */
 final class CheckpointRequester implements ScheduledAgent, ConnectionHandler {
   /** The recording, whose methods run on this agent's thread. */
@@ -151,6 +151,14 @@ final class CheckpointRequester implements ScheduledAgent, ConnectionHandler {
     }
   }
 
+  /** Each attempt goes to the next node, since the workers of one node mostly fail together. */
+  static Endpoint selectEndpoint(List<Endpoint> endpoints, int attemptIndex) {
+    List<String> nodes = endpoints.stream().map(Endpoint::node).distinct().toList();
+    String node = nodes.get(Math.floorMod(attemptIndex, nodes.size()));
+    List<Endpoint> workers = endpoints.stream().filter(it -> it.node().equals(node)).toList();
+    return workers.get(Math.floorMod(attemptIndex / nodes.size(), workers.size()));
+  }
+
   private Connection openConnection() {
     // Any of the lists may be out of date.
     List<Endpoint> endpoints =
@@ -158,7 +166,7 @@ final class CheckpointRequester implements ScheduledAgent, ConnectionHandler {
             .flatMap(List::stream)
             .distinct()
             .toList();
-    Endpoint endpoint = endpoints.get(Math.floorMod(attemptCount++, endpoints.size()));
+    Endpoint endpoint = selectEndpoint(endpoints, attemptCount++);
     Connection opened =
         network.connect(
             endpoint.toSocketAddress(), Security.forClient(tlsMaterial, endpoint.node()), this);
