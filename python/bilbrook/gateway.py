@@ -11,7 +11,7 @@ from typing import Self, TypeVar
 
 from bilbrook import gateway_messages as messages
 from bilbrook.confirmation import ConfirmationTracker
-from bilbrook.credentials import Credentials
+from bilbrook.credentials import Credentials, Endpoint
 from bilbrook.gateway_messages import Order, Outcome
 from bilbrook.ingress_connector import IngressConnector, IngressLink, SessionCallbacks
 from bilbrook.lease_renewal import renew_lease
@@ -146,6 +146,11 @@ class Gateway:
         Pass it as `receipt` to the next process, whose logon then reveals a rollback of the log.
         """
         return self._connector.receipt
+
+    @property
+    def advertised_ingresses(self) -> tuple[Endpoint, ...]:
+        """The ingress workers that the service last named, also after `OccupiedError`."""
+        return tuple(self._connector.advertised_endpoints)
 
     async def __aenter__(self) -> Self:
         self._error = self._callback_error = None

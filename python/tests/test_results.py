@@ -144,8 +144,10 @@ def test_detects_missing_result() -> None:
 def test_standby_does_not_fence_live_publisher(firms: Firms) -> None:
     async def log_on_twice() -> None:
         async with Gateway(firms["engine"], is_publisher=True) as engine:
+            standby = Gateway(firms["engine"], is_publisher=True, is_standby=True)
             with pytest.raises(OccupiedError):
-                await Gateway(firms["engine"], is_publisher=True, is_standby=True).__aenter__()
+                await standby.__aenter__()
+            assert set(standby.advertised_ingresses) == set(firms["engine"].ingresses)
             assert isinstance(await engine.submit(b"still live"), Acknowledgement)
 
     run_test(log_on_twice())

@@ -52,6 +52,7 @@ public final class ExampleEngine implements FeedListener {
   private final BlockingQueue<String> stopReasons = new LinkedBlockingQueue<>();
   private final ArrayDeque<Result> unpublishedResults = new ArrayDeque<>();
   private final int gatewayId;
+  private GatewaySettings settings;
   private @Nullable GatewayClient publisher;
 
   // The number of this gateway's results that the feed has shown, and the last one's sequence.
@@ -61,9 +62,10 @@ public final class ExampleEngine implements FeedListener {
   /** The sequence number of this gateway's last result that the log had at the logon. */
   private long lastPublishedSequence = Long.MAX_VALUE;
 
-  private ExampleEngine(int gatewayId, Map<String, Instant> closureTimes) {
+  private ExampleEngine(GatewaySettings settings, Map<String, Instant> closureTimes) {
     market = new Market(this::addResult, closureTimes);
-    this.gatewayId = gatewayId;
+    this.settings = settings;
+    gatewayId = settings.gatewayId();
   }
 
   /**
@@ -80,10 +82,9 @@ public final class ExampleEngine implements FeedListener {
   static String runEngine(
       Credentials credentials, GatewaySettings gateway, Map<String, Instant> closureTimes)
       throws IOException, InterruptedException {
-    GatewaySettings settings = gateway.asStandbyPublisher();
     ParticipantSettings feedSettings =
         ParticipantSettings.createDefault().withStartSequence(1).withEvents();
-    var engine = new ExampleEngine(settings.gatewayId(), closureTimes);
+    var engine = new ExampleEngine(gateway.asStandbyPublisher(), closureTimes);
     try (var feed = ParticipantClient.start(credentials, feedSettings, engine)) {
       while (true) {
         String reason = engine.stopReasons.poll(LOGON_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -92,7 +93,7 @@ public final class ExampleEngine implements FeedListener {
         }
         var outcomes = new Outcomes();
         try (GatewayClient client =
-            feed.getState() == FeedState.LIVE ? engine.tryLogOn(settings, outcomes) : null) {
+            feed.getState() == FeedState.LIVE ? engine.tryLogOn(outcomes) : null) {
           if (client != null) {
             if (engine.awaitEarlierOutcomes(client)) {
               engine.startPublishing(client, outcomes.lastSequence);
@@ -140,7 +141,7 @@ public final class ExampleEngine implements FeedListener {
   }
 
   /** Returns null unless the logon succeeds, as while another engine is live or no ingress is. */
-  private @Nullable GatewayClient tryLogOn(GatewaySettings settings, Outcomes outcomes)
+  private @Nullable GatewayClient tryLogOn(Outcomes outcomes)
       throws GatewayException, InterruptedException {
     try {
       // A refusal also takes a gateway sequence number, so no unseen result has a lower one.
@@ -151,6 +152,10 @@ public final class ExampleEngine implements FeedListener {
     } catch (GatewayException e) {
       if (outcomes.isRejected) {
         throw e;
+      }
+      if (!e.getAdvertisedIngresses().isEmpty()) {
+        // The ingresses in the credentials may all be replaced before this engine takes over.
+        settings = settings.withIngresses(e.getAdvertisedIngresses());
       }
       if (!e.isOccupied()) {
         System.err.println("bilbrook: repeating the logon: " + e.getMessage());

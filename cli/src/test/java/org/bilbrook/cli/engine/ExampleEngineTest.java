@@ -116,6 +116,10 @@ class ExampleEngineTest {
           GatewayClient.connect(GatewaySettings.create(credentials).asPublisher(), listener)) {
         client.submitResult(ResultLabel.forRecipient("misspelled"), new byte[1]);
         refusals.take();
+        GatewaySettings standby = GatewaySettings.create(credentials).asStandbyPublisher();
+        var error =
+            assertThrows(GatewayException.class, () -> GatewayClient.connect(standby, listener));
+        assertEquals(credentials.ingresses(), error.getAdvertisedIngresses());
       }
 
       assertEquals(List.of("Q48"), runUntilResults(credentials, 1, "Q48"));

@@ -2,11 +2,13 @@ package org.bilbrook.client.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.clock.ProbeSampler;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.protocol.DatagramCipher;
@@ -232,6 +234,11 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
   /** Returns the node name of the ingress that the client uses or tries. */
   public String getIngressName() {
     return connector.getIngressName();
+  }
+
+  /** Returns the ingress workers that the service last named, if any. Thread-safe. */
+  public List<Endpoint> getAdvertisedIngresses() {
+    return connector.getAdvertisedEndpoints();
   }
 
   /** Returns the ingress and the cause of the last failed connection or attempt. */

@@ -343,7 +343,9 @@ public final class GatewayClient implements AutoCloseable {
   private void checkRunning() throws GatewayException {
     if (state.isFinal()) {
       throw new GatewayException(
-          "the client is " + state + ": " + stateReason, state == GatewayState.OCCUPIED);
+          "the client is " + state + ": " + stateReason,
+          state == GatewayState.OCCUPIED,
+          client.getAdvertisedIngresses());
     }
     if (client.isCloseRequested()) {
       throw new GatewayException("the client is CLOSED: closed by the application");

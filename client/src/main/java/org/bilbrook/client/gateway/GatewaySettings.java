@@ -126,6 +126,23 @@ public record GatewaySettings(
         0);
   }
 
+  public GatewaySettings withIngresses(List<Endpoint> value) {
+    return new GatewaySettings(
+        firm,
+        token,
+        gatewayId,
+        value,
+        security,
+        clockSource,
+        isPublisher,
+        isConditional,
+        maxBufferedBytes,
+        logonTimeout,
+        warmUpTime,
+        receipt,
+        outcomesFrom);
+  }
+
   public GatewaySettings withClockSource(ClockSource value) {
     return withOptions(
         value, isPublisher, maxBufferedBytes, logonTimeout, warmUpTime, receipt, outcomesFrom);

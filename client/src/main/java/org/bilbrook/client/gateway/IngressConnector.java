@@ -95,6 +95,7 @@ final class IngressConnector {
   private long replyTimeoutNs = IngressLink.COLD_TIMEOUT_NS;
   private long dueNs;
   private String lastFailure = "no connection attempt has ended";
+  private volatile List<Endpoint> advertisedEndpoints = List.of();
 
   IngressConnector(
       GatewaySettings settings, Network network, RandomGenerator random, Listener listener) {
@@ -152,6 +153,11 @@ final class IngressConnector {
   /** Thread-safe. */
   String getReceipt() {
     return receipt;
+  }
+
+  /** Thread-safe. */
+  List<Endpoint> getAdvertisedEndpoints() {
+    return advertisedEndpoints;
   }
 
   String getLastFailure() {
@@ -324,6 +330,7 @@ final class IngressConnector {
     public void onEndpoints(List<Endpoint> endpoints, long receiveTimeNs) {
       selector.onEndpoints(endpoints, receiveTimeNs);
       renewer.setAdvertisedEndpoints(endpoints);
+      advertisedEndpoints = List.copyOf(endpoints);
     }
 
     @Override
