@@ -12,11 +12,10 @@ with a limit of 1 GiB, one run of 36 s on 32 idle cores held the rate, although 
 **Fix of that part.** `RecordingPlan` predicts the recording's size. A run that exceeds the limit, now 30 GiB, is checked from its start and 3 s behind the load, so that the whole limit is slack, and its layout leaves two more CPUs
 to the checker. Any other run touches its memory before the load. In the same run of 36 s, 687 of 72 million orders were refused, and the paused participants caught up.
 
-**The service's part.** The inversions are wrong corrections, within the declared bounds. In a build that logged large corrections, a clock with a stamp error of 11 µs and a true report of 38 µs was corrected by 213 µs
-for at least 87 ms after a stall of its gateway. The causal bracket was -445 to 91 µs at the first such frame, and about -71 to 99 µs afterwards, which excludes that correction. From reading, `GatewayClockEstimator` keeps
-the previous error for two blocks after a suspected jump, without limiting it to the bracket, also if that error came from a stalled probe. Five runs of 10 to 16 s with stalls of up to 0.6 s showed no such correction.
+**The service's part.** The inversions were [wrong corrections after a stalled probe](stalled-probe-keeps-correction.md), within the declared bounds.
 
-**Open.** That correction is not fixed, and 20 minutes have not been seen to hold. One run of 250 s on a machine that was shared with compilers failed. Half of its participants fell behind in the warm-up and never returned, a gateway thread
-was up to 6.1 s late, and 10% of the orders were refused. Its recording took at most 3.5 of 10 GiB, so that lateness has another cause, which was not traced.
+**Afterwards.** One run of 250 s, on a machine that was shared with compilers, still failed: a gateway thread was up to 6.1 s late, and 10% of the orders were refused. That was not traced.
+With 30 CPUs to itself, commit 9bde6c28 held the rate for all 20 minutes, in one run; [the figures](../../docs/reference/performance.md#twenty-minutes-at-the-peak) are in the manual.
+That run preceded the fix of the corrections, and had 3,724 orders inverted beyond true reported bounds, all beside stalls. It has not been repeated.
 
 **Test.** `RecordingSetTest.replaysEventsAfterTheDelayFarBelowTheMemoryLimit` and `ThreadLayoutTest` cover the harness's part. None shows the rest, which needs the whole machine for minutes.
