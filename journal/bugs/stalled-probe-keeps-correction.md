@@ -14,10 +14,14 @@ Two searches of 200 and 300 seeds with random stalls missed it, because their la
 
 **Fix.**
 
-- Over two blocks after the last one, the slew moves only as far as the host's own clocks confirm.
-- `ConfirmedError` follows the correction only to within the bracket's excess over the usual delay. It replaces the middle of a widened bracket, and a held correction stays outside the bracket only as far as it reaches.
+- Between two blocks, the slew moves at most 7.5 µs further than the host's own clocks confirm. Allowing nothing further raised a drifting clock's win ratio to 1.45 in `WinRatioTest`. Without raw time, the filter's rate still counts for about two blocks.
+- `ConfirmedError` follows the correction only to within the bracket's excess over the usual delay. It replaces the middle of a widened bracket, and it is the correction that a suspected jump holds.
 - A step applies also while the correction is held. It was ignored for up to 100 ms.
 
-**Cost.** A slew that raw time does not show is followed up to 50 ms later after a stall.
+A first version extrapolated for two blocks also with raw time, and held any previous correction that the bracket allowed. A soak of 20 minutes before both had a correction of 54 µs, inside the bracket, which that version might have kept.
 
-**Test.** `StalledProbeTest`. Nine of its ten cases failed before; the other guards a slew that raw time shows.
+Probes were then recorded from 200 gateways whose process was stopped 130 times, for 20 to 220 ms. In their replay, one of 1.4 million corrections was over 100 µs beyond its report before the fix, and none over 2 µs after it.
+
+**Cost.** A slew that raw time does not show is followed up to 50 ms later.
+
+**Test.** `StalledProbeTest`. Nine of its first ten cases failed before; the other guards a slew that raw time shows. One more failed with the first version. None tells the two rules for holding apart.

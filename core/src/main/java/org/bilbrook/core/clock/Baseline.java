@@ -61,10 +61,13 @@ final class Baseline {
   private static final int PRIOR_SCATTER_BLOCK_COUNT = 12;
 
   /**
-   * The filter's rate can be that of a brief change of the path. Over two blocks after the last
-   * one, the slew therefore moves only as far as the host's own clocks confirm.
+   * The filter's rate can be that of a brief change of the path. Even without raw time, it
+   * therefore advances the slew for only about two blocks.
    */
   private static final double MAX_EXTRAPOLATION_NS = 110e6;
+
+  /** What a drift of 150 ppm adds in one block. */
+  private static final double MAX_UNCONFIRMED_CHANGE_NS = 7_500;
 
   private static final double RECENT_GAIN = 1.0 / 8;
   private static final double LONG_RUN_GAIN = 1.0 / 64;
@@ -253,11 +256,15 @@ final class Baseline {
    *
    * @param localChangeNs the stamping clock's change against the base clock since the last block
    * @param elapsedNs the time since the last block
+   * @param isRaw whether the base clock is raw, so that the host's clocks show a new slew
    */
-  double estimateSlewNs(double symmetricOffsetNs, double localChangeNs, double elapsedNs) {
+  double estimateSlewNs(
+      double symmetricOffsetNs, double localChangeNs, double elapsedNs, boolean isRaw) {
     double changeNs = symmetricOffsetNs - blockOffsetNs;
-    if (elapsedNs > MAX_EXTRAPOLATION_NS) {
-      changeNs = Numbers.clampToward(localChangeNs - usualLocalRate * elapsedNs, changeNs);
+    if (isRaw || elapsedNs > MAX_EXTRAPOLATION_NS) {
+      double localNs = Numbers.clampToward(localChangeNs - usualLocalRate * elapsedNs, changeNs);
+      // A drift that precedes the session is part of the usual rate.
+      changeNs = localNs + Numbers.clampMagnitude(changeNs - localNs, MAX_UNCONFIRMED_CHANGE_NS);
     }
     double currentNs = slewNs + blockWeight * changeNs;
     return currentNs * computeGain(computeWanderProbability(currentNs, WANDER_VARIANCE));

@@ -35,8 +35,7 @@ final class ConfirmedError {
             targetNs - edgeNs, EXCLUSION_FACTOR * Math.abs(estimateNs - edgeNs));
   }
 
-  /** Limits {@code heldNs} to the range between the confirmed error and {@code permittedNs}. */
-  double limitHeldError(double heldNs, double permittedNs) {
-    return Numbers.clamp(heldNs, Math.min(errorNs, permittedNs), Math.max(errorNs, permittedNs));
+  double getErrorNs() {
+    return errorNs;
   }
 }

@@ -144,7 +144,7 @@ public final class GatewayClockEstimator {
     // An estimate from stalled probes can lie outside the bracket, and so put orders in the future.
     errorNs =
         isMarketTimeSuspect
-            ? estimator.holdError(errorNs + (double) excessDelayNs)
+            ? estimator.getConfirmedErrorNs()
             : estimator.limitEstimate(selectErrorNs());
     if (settings.strictReportedBounds()) {
       measureRepairStep(probe, isFirstProbe);

@@ -82,10 +82,6 @@ final class OffsetEstimator {
   private double blockLocalOffsetNs;
 
   private double stepSumNs;
-
-  /** The change of the error at the last probe by a step, or by a new common shift of the firms. */
-  private double knownChangeNs;
-
   private double readingJitterNs;
   private double boundNs = Double.POSITIVE_INFINITY;
   private double baselineBoundNs = Double.POSITIVE_INFINITY;
@@ -162,8 +158,7 @@ final class OffsetEstimator {
       recordEarlyProbe(probe, baseNs + originNs, receiveTimeNs);
     }
     applyFit();
-    knownChangeNs = stepSumNs - (double) fit.getCommonShiftNs() - previousKnownNs;
-    confirmedError.addChange(knownChangeNs);
+    confirmedError.addChange(stepSumNs - (double) fit.getCommonShiftNs() - previousKnownNs);
 
     // No clock is exact, so a bound of zero says as little as no bound.
     long reportedNs = probe.getReportedBoundNs();
@@ -316,21 +311,16 @@ final class OffsetEstimator {
     return confirmedError.clampEstimate(errorNs, middleNs, radiusNs, getExcessRadiusNs());
   }
 
-  /** Returns the error to correct for {@code estimateNs}. Call it, or the next, for each probe. */
+  /** Returns the error to correct for {@code estimateNs}. Records it as far as it is confirmed. */
   double limitEstimate(double estimateNs) {
     double errorNs = clampToBracket(estimateNs, worker.settings.maxWindowNs() / 2.0);
     confirmedError.updateError(errorNs, getExcessRadiusNs());
     return errorNs;
   }
 
-  /**
-   * Returns the error to correct while market time, and so the bracket, may have jumped. {@code
-   * previousErrorNs} stays outside the bracket only as far as earlier probes have confirmed it.
-   */
-  double holdError(double previousErrorNs) {
-    double heldNs = previousErrorNs + knownChangeNs;
-    return confirmedError.limitHeldError(
-        heldNs, clampToBracket(heldNs, worker.settings.maxWindowNs() / 2.0));
+  /** Returns the error to correct while market time, and so the bracket, may have jumped. */
+  double getConfirmedErrorNs() {
+    return confirmedError.getErrorNs();
   }
 
   /** Returns the latest reading's deviation from the clock's mean. */
@@ -406,7 +396,8 @@ final class OffsetEstimator {
     return baseline.estimateSlewNs(
         getSymmetricOffsetNs(),
         localOffsetNs - stepSumNs - blockLocalOffsetNs,
-        timeNs - blockTimeNs);
+        timeNs - blockTimeNs,
+        isRaw);
   }
 
   /** Returns by how much the bracket's radius exceeds the delay, or 0 before that is known. */

@@ -33,6 +33,24 @@ class StalledProbeTest {
     }
   }
 
+  /** No daemon adjusts a raw clock, so the filter's new rate is the path's. */
+  @ParameterizedTest
+  @ValueSource(doubles = {450, -450})
+  void changeOfAsymmetryIsNotExtrapolatedAgainstRawTime(double rateUsPerS) {
+    for (int seed = 0; seed < 6; seed++) {
+      SimulatedGateway gateway = createGateway(seed, true);
+      gateway.reportedBoundUs = timeS -> 25;
+      gateway.runUntil(4);
+      gateway.uplinkUs = timeS -> 70 + rateUsPerS * (timeS - 4);
+      gateway.downlinkUs = timeS -> 70 - rateUsPerS * (timeS - 4);
+      gateway.runUntil(4.06 + seed * 0.01);
+
+      stallGateway(gateway, gateway.getTimeS() + 0.06);
+
+      assertErrorUntil(gateway, 4.5, ERROR_US, 25);
+    }
+  }
+
   /** Before a fit has the clock's baseline, only the bracket shows its error. */
   @ParameterizedTest
   @ValueSource(doubles = {2_000, -2_000})
