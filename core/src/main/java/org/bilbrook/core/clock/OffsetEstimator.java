@@ -44,6 +44,7 @@ final class OffsetEstimator {
 
   private final OffsetFilter filter = new OffsetFilter();
   private final Baseline baseline = new Baseline();
+  private final StepSum steps = new StepSum();
   private final RepairLimit repairLimit = new RepairLimit();
   private final PreStepOffset preStepOffset = new PreStepOffset();
   private final ConfirmedError confirmedError = new ConfirmedError();
@@ -81,7 +82,6 @@ final class OffsetEstimator {
   private double blockTimeNs;
   private double blockLocalOffsetNs;
 
-  private double stepSumNs;
   private double readingJitterNs;
   private double boundNs = Double.POSITIVE_INFINITY;
   private double baselineBoundNs = Double.POSITIVE_INFINITY;
@@ -142,7 +142,7 @@ final class OffsetEstimator {
     isRaw = probe.getRawMonotonicNs() != Probe.NO_RAW_TIME;
     long baseNs = isRaw ? probe.getRawMonotonicNs() : probe.getMonotonicNs();
     double previousTimeNs = timeNs;
-    double previousKnownNs = stepSumNs - (double) fit.getCommonShiftNs();
+    double previousKnownNs = steps.getSumNs() - (double) fit.getCommonShiftNs();
     if (probeCount++ == 0) {
       baselineId = receiveTimeNs;
       originNs = probe.getReadingNs() - baseNs;
@@ -158,7 +158,7 @@ final class OffsetEstimator {
       recordEarlyProbe(probe, baseNs + originNs, receiveTimeNs);
     }
     applyFit();
-    confirmedError.addChange(stepSumNs - (double) fit.getCommonShiftNs() - previousKnownNs);
+    confirmedError.addChange(steps.getSumNs() - (double) fit.getCommonShiftNs() - previousKnownNs);
 
     // No clock is exact, so a bound of zero says as little as no bound.
     long reportedNs = probe.getReportedBoundNs();
@@ -185,15 +185,15 @@ final class OffsetEstimator {
       // The stamping clock is probably synchronized, and then shows the base clock's rate sooner
       // than a noisy path does.
       filter.addRate(
-          (stepSumNs - localOffsetNs) / timeNs,
+          (steps.getSumNs() - localOffsetNs) / timeNs,
           Numbers.square(RATE_DEVIATION + jitter.getExtentNs() / timeNs));
     }
     if (hasNewBlock) {
       baseline.predictSlew(
-          localOffsetNs - stepSumNs - blockLocalOffsetNs,
+          localOffsetNs - steps.getSumNs() - blockLocalOffsetNs,
           Math.sqrt(readings.getOffsetVariance()),
           timeNs - blockTimeNs);
-      blockLocalOffsetNs = localOffsetNs - stepSumNs;
+      blockLocalOffsetNs = localOffsetNs - steps.getSumNs();
       blockTimeNs = timeNs;
     }
     return hasNewBlock
@@ -292,7 +292,7 @@ final class OffsetEstimator {
 
   /** Returns how far the clock has moved from its first baseline. */
   double getShiftNs() {
-    return getBaselineShiftNs() + stepSumNs + estimateSlewNs();
+    return getBaselineShiftNs() + steps.getSumNs() + estimateSlewNs();
   }
 
   /** Returns half the current round trip without queueing, or 0 before the first block. */
@@ -395,7 +395,7 @@ final class OffsetEstimator {
   private double estimateSlewNs() {
     return baseline.estimateSlewNs(
         getSymmetricOffsetNs(),
-        localOffsetNs - stepSumNs - blockLocalOffsetNs,
+        localOffsetNs - steps.getSumNs() - blockLocalOffsetNs,
         timeNs - blockTimeNs,
         isRaw);
   }
@@ -423,8 +423,10 @@ final class OffsetEstimator {
   }
 
   private void recordEarlyProbe(Probe probe, long remoteNs, long receiveTimeNs) {
-    hasEarlyStep |= stepSumNs != 0;
-    if (!hasEarlyStep) {
+    // A step in the first readings inflates the jitter, so the tracked offset follows it gradually.
+    boolean isBeyondJitter = Math.abs(localOffsetNs) > 2 * jitter.getExtentNs();
+    hasEarlyStep |= steps.getSumNs() != 0 || (steps.hasPossibleStep() && isBeyondJitter);
+    if (!steps.hasPossibleStep()) {
       double offsetNs = localOffsetNs - worker.getCommonOffsetNs();
       preStepOffset.addBracket(
           offsetNs - (double) (receiveTimeNs - remoteNs),
@@ -474,7 +476,7 @@ final class OffsetEstimator {
   /** Returns the offset on a symmetric path, without steps and the worker's common offset. */
   private double getSymmetricOffsetNs() {
     return localOffsetNs
-        - stepSumNs
+        - steps.getSumNs()
         + filter.getOffsetNs(timeNs)
         + filter.getAsymmetryNs()
         - worker.getCommonOffsetNs();
@@ -594,9 +596,9 @@ final class OffsetEstimator {
     readings.addReading(timeNs, (double) differenceNs, isStepExpected);
     readingJitterNs = (double) differenceNs - readings.getOffsetNs();
     double offsetNs = (double) (probe.getReadingNs() - baseNs - originNs) - readingJitterNs;
-    if (Math.abs(offsetNs - localOffsetNs) > MIN_JUMP_NS + MAX_OSCILLATOR_RATE * elapsedNs) {
-      stepSumNs += offsetNs - localOffsetNs;
-    }
+    double changeNs = offsetNs - localOffsetNs;
+    boolean isStep = Math.abs(changeNs) > MIN_JUMP_NS + MAX_OSCILLATOR_RATE * elapsedNs;
+    steps.addProbe(isStep ? changeNs : 0, isStepExpected, probeCount, jitter.getExtentNs());
     localOffsetNs = offsetNs;
   }
 }

@@ -2,7 +2,6 @@ package org.bilbrook.core.clock;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,7 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Steps and jitter in a session's first readings, before the jitter's scale is known. */
 class FirstReadingsTest {
   @Test
-  @ExpectedFailure("journal/bugs/first-readings-count-as-step.md")
   void jitterOfFirstReadingsIsNoShift() {
     assertNoShift(30);
     assertNoShift(50);
