@@ -47,6 +47,16 @@ The trace also showed a runaway of the worker's common offset, by 55 µs a block
 `sweep --case 'ingress*' --markets 4 --seed 3001` went from 10 false flags and 517 orders outside their bounds to none of either. Its accuracy is unchanged, and so was that of ten other cases with noise, queues, routes and slews.
 A jump below a gateway's one-way delay still moves its orders for a moment: by 75 µs for one of 200 µs.
 
+## A jump while no time probe is answered
+
+**Cause.** The wait for the vote ended after two blocks, although the node's bound covers a jump only once a time probe has returned. A worker's only firm was then flagged, and its orders moved.
+
+**Fix.** The wait also lasts until another host has verified the node's time, or for the 3 s after which it tracks none.
+
+**Cost.** While no time probe is answered, a jump of a gateway's own raw clock is corrected and flagged up to 3 s later. Its declared bounds cover it, and a step between its host's clocks applies at once.
+
+**Test.** `UnverifiedJumpTest.jumpNeitherFlagsNorMovesWorkersOnlyFirm`.
+
 ## Limits
 
 Two cases are [limits in principle](../../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path). The probes of a worker's only firm under a jump of its ingress equal those of a firm whose own clocks jumped, which must be flagged.
@@ -56,4 +66,4 @@ A clock that most peers leave sends the probes of one that missed their repair, 
 In `GoodClockTest`: `smallJumpOfMarketTimeFlagsNoClock`, `repeatedJumpsWithinLaterBoundOfMarketTimeFlagNoClock` and `jumpOfMarketTimeWithinRoundTripFlagsNoClock`.
 In `ClockLimitTest`: `flagOfWorkersOnlyFirmEndsAfterJumpIsReversed` and `clockThatMostPeersLeaveIsCorrectedToTheirTimeWithEqualPenalty`.
 
-`jumpOfIngressClockDoesNotFlagWorkersOnlyFirm` is an expected failure. Not traced: 16 good clocks were flagged during a stall in [the full job](../full-job.md#sixth-question).
+`jumpOfIngressClockDoesNotFlagWorkersOnlyFirm` is an expected failure, for a jump that answered time probes do not show. Not traced: 16 good clocks were flagged during a stall in [the full job](../full-job.md#sixth-question).

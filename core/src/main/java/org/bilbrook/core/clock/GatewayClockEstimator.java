@@ -60,6 +60,9 @@ public final class GatewayClockEstimator {
   private double errorNs;
   private long jumpBlockNumber = -MIN_JUMP_INTERVAL_BLOCK_COUNT;
 
+  /** The verified time from which the last jump cannot be this node's. */
+  private long minVerifiedTimeNs = Long.MIN_VALUE;
+
   // The offsets that the clock can have had when the first order of the next frame was stamped.
   private double earlierMinOffsetNs = Double.POSITIVE_INFINITY;
   private double earlierMaxOffsetNs = Double.NEGATIVE_INFINITY;
@@ -135,8 +138,11 @@ public final class GatewayClockEstimator {
     boolean isFirstProbe = estimator.getProbeCount() == 1;
     if (estimator.hasJumped() && blockNumber - jumpBlockNumber >= MIN_JUMP_INTERVAL_BLOCK_COUNT) {
       jumpBlockNumber = blockNumber;
+      minVerifiedTimeNs = WorkerClocks.computeMinVerifiedTimeNs(nowNs, worker.getVerifiedTimeNs());
     }
-    boolean isMarketTimeSuspect = blockNumber - jumpBlockNumber < JUMP_HOLD_BLOCK_COUNT;
+    boolean isMarketTimeSuspect =
+        blockNumber - jumpBlockNumber < JUMP_HOLD_BLOCK_COUNT
+            || worker.getVerifiedTimeNs() < minVerifiedTimeNs;
     degradation.addProbe(estimator, nowNs, worker.getFit().isFitted() && !isMarketTimeSuspect);
     backdating.closeDueInterval(nowNs);
     status = classifyClock(probe, marketBoundNs);

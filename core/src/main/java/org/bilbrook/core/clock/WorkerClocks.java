@@ -39,6 +39,7 @@ public final class WorkerClocks {
   private long fitTimeNs;
   private boolean isFitOverdue;
   private long utcOffsetNs;
+  private long verifiedTimeNs = Long.MAX_VALUE;
 
   private final CommonOffset commonOffset = new CommonOffset();
   private boolean hasPeers;
@@ -108,6 +109,24 @@ public final class WorkerClocks {
     }
   }
 
+  /**
+   * Sets the market time up to which another host has ruled out a jump of this one's clock, or
+   * {@link Long#MAX_VALUE} if no other host can.
+   */
+  public void setVerifiedTimeNs(long newVerifiedTimeNs) {
+    verifiedTimeNs = newVerifiedTimeNs;
+  }
+
+  /**
+   * Returns the verified time that rules out a jump before {@code marketTimeNs}. After a backward
+   * jump, the current {@code verifiedTimeNs} can be later than that.
+   */
+  public static long computeMinVerifiedTimeNs(long marketTimeNs, long verifiedTimeNs) {
+    return verifiedTimeNs == Long.MAX_VALUE
+        ? marketTimeNs
+        : Math.max(marketTimeNs, verifiedTimeNs + 1);
+  }
+
   /** Ends the open block if it is due. Call it with each probe's arrival time, before the probe. */
   public void advanceTo(long marketTimeNs, long marketBoundNs) {
     if (Math.abs(marketTimeNs - blockStartNs) >= BLOCK_DURATION_NS) {
@@ -149,6 +168,10 @@ public final class WorkerClocks {
   /** Returns whether several firms voted in the last block. */
   boolean hasPeers() {
     return hasPeers;
+  }
+
+  long getVerifiedTimeNs() {
+    return verifiedTimeNs;
   }
 
   long getUtcOffsetNs() {

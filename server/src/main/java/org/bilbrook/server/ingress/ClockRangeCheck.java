@@ -1,5 +1,6 @@
 package org.bilbrook.server.ingress;
 
+import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.core.ordering.BoundLimits;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.time.MarketClock;
@@ -52,18 +53,9 @@ final class ClockRangeCheck {
     if (!isOutOfRange && !isPending(marketClock)) {
       minVerifiedTimeNs = IN_RANGE;
     } else if (minVerifiedTimeNs == IN_RANGE) {
-      minVerifiedTimeNs = computeMinVerifiedTimeNs(marketTimeNs, marketClock.getVerifiedTimeNs());
+      minVerifiedTimeNs =
+          WorkerClocks.computeMinVerifiedTimeNs(marketTimeNs, marketClock.getVerifiedTimeNs());
     }
-  }
-
-  /**
-   * Returns the verified time that rules out a jump before {@code marketTimeNs}. After a backward
-   * jump, the current {@code verifiedTimeNs} can be later than that.
-   */
-  static long computeMinVerifiedTimeNs(long marketTimeNs, long verifiedTimeNs) {
-    return verifiedTimeNs == Long.MAX_VALUE
-        ? marketTimeNs
-        : Math.max(marketTimeNs, verifiedTimeNs + 1);
   }
 
   /** Returns whether a probe was out of range, and this host's clock may still be the cause. */

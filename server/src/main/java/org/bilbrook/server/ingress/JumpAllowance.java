@@ -1,6 +1,7 @@
 package org.bilbrook.server.ingress;
 
 import org.bilbrook.core.clock.Probe;
+import org.bilbrook.core.clock.WorkerClocks;
 import org.bilbrook.server.node.time.MarketClock;
 
 /**
@@ -67,7 +68,7 @@ final class JumpAllowance {
       verified.copyFrom(pending);
       pending.copyFrom(latest);
       latest.reset();
-      pendingEndNs = ClockRangeCheck.computeMinVerifiedTimeNs(arrivalTimeNs, verifiedTimeNs);
+      pendingEndNs = WorkerClocks.computeMinVerifiedTimeNs(arrivalTimeNs, verifiedTimeNs);
     }
     long movementNs =
         verified.isBounded()

@@ -98,6 +98,35 @@ class UnverifiedJumpTest {
     assertEquals(RefusalReason.CLOCK_OUT_OF_RANGE, gateway.refusals.get(tag));
   }
 
+  /** No other firm of the worker can show that the jump is the ingress's. */
+  @ParameterizedTest
+  @ValueSource(longs = {500, -500, 900})
+  void jumpNeitherFlagsNorMovesWorkersOnlyFirm(long jumpUs) {
+    gateway.reportedBoundNs = 50_000;
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    jumpNs = jumpUs * 1000;
+    fixture.runMilliseconds(1000);
+
+    gateway.setOrderRate(0);
+    long trueTimeNs = fixture.marketClock.getTimeNs();
+    gateway.submitOrder(0);
+    fixture.drainAndVerify();
+
+    assertEquals(List.of(), gateway.clockNotices);
+    long errorNs = fixture.leader.readFeed().getLast().correctedTimeNs() - trueTimeNs;
+    assertTrue(Math.abs(errorNs) <= 50_000, "errorNs " + errorNs);
+  }
+
+  @Test
+  void verifiedJumpOfWorkersOnlyFirmIsFlagged() {
+    gateway.reportedBoundNs = 50_000;
+    // Only the absence of an error in the time probes makes this the gateway's jump.
+    jumpNs = 900_000;
+    fixture.runMilliseconds(300);
+
+    assertEquals(1, gateway.clockNotices.size());
+  }
+
   @Test
   void missingAnswersAloneWidenNoBound() {
     int initialBoundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
