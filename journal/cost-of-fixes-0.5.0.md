@@ -98,3 +98,11 @@ The full restart is timed from the restart of the replicas, and is not part of t
 
 Without faults, the runs with the highest latency p99 were 0.5.0's: 56 against 40 ms in `peak.toml`, and 70 against 46 ms with baskets.
 With baskets, 0.5.0's latency p50 of 8.4 to 9.1 ms is above that of 0.4.0's two less contended runs, 6.9 and 7.2 ms.
+
+## The gain and the declared bounds, traced later
+
+**The gain** was lost in the ordering rule, not in the estimator. In one run each of `bilbrook simulate` on `peak.toml`, shortened to 10 s, learned offsets alone gave an accuracy of 83.20% in 0.4.0 and 83.12% afterwards.
+The whole service gave 84.19% and 83.45%, a gain of 1.03 and 1.00. That was before dense traffic's stamps were averaged.
+
+**Declared bounds on starved CPUs** are not the estimator's. With the gateways' process stopped 130 times in 120 s, the ratio of declared to reported bounds had a p99 of 7,800.
+In a replay of that run's probes, the estimator's bounds had a median of 162 µs and a p99 of 479 µs. From reading, the rest is [the wait of a slot](bugs/withheld-frames-hidden-in-bounds.md), which 0.4.0 did not declare.

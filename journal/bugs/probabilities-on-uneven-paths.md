@@ -40,7 +40,30 @@ publishes one probability for both.
 
 The last column also applies the 7 µs to references. These priors were fitted to simulated reports, which are 1.3 times a clock's worst error.
 
+## An offset that several firms share
+
+**Symptom.** Accurate clocks without reports, a quarter of them behind [a hidden skew](hidden-skew.md), were ordered up to 16 points worse than by their stamps. The 4 points that were documented came from too few kinds of market.
+
+**Cause.** The fit took each baseline for an independent error. Several firms with the same offset have a common cause, and a distant group's is already taken for its route's.
+
+**Fix.** `SharedOffset` finds such firms within a path group. Their offset is left uncorrected, and enters their published deviation. That does not apply if their reports show it, if it exceeds their one-way delay, or if it is that of their workers.
+
+| Seeds that were not used for tuning; before, after | Kinds | Over a point below raw stamps | Mean against raw stamps, points | Over 0.08 too confident |
+|---|---|---|---|---|
+| Hidden skews of 30, -60 and 200 µs; 10, 30 and 100 accurate clocks with tight reports or none; spans of 0, 10 and 40 µs; two markets from seed 6100 | 54 | 28, 16 | -2.7, +0.2 | 19, 4 |
+| `sweep --kinds 50 --markets 2 --seed 8807`, in which one kind changed, by -0.2 points | 50 | 2, 2 | | |
+
+**Failed attempt.** Without a likelihood ratio, the rule found 8 of 16 misses on tuning seeds, but also coincidences among ten wide clocks, which raised one kind's overconfidence from 0.04 to 0.19.
+With the ratio alone, 11% of the markets of 30 wide clocks had a false offset. With both, at most 3.3% do.
+
+**Cost.** Firms at the usual distance whose common time source is wrong keep that error, unless their reports show it. Behind a real skew of 200 µs, their probabilities are 0.3 too cautious.
+
+**The target cannot hold in every market.** Give `peak.toml` exact clocks, with each clock's steady error as its path's hidden skew, and the same reports, which stay true. The probes are the same, so the service's gain of about 25 points
+becomes a loss of that order. A service that is never a point below raw stamps can therefore correct no baseline.
+
 ## What remains
+
+A hidden skew of one firm, or one near the scatter of the others, still costs up to 16 points; `hiddenSkewOfOneGatewayKeepsAccuracyOfRawStamps` is an expected failure.
 
 [The attribution](../calibration.md) separates sampling noise and [a limit in principle](../../docs/concepts/limits.md#probabilities-of-errors-that-probes-hide) from this bug, and has the fixes.
 Inside that limit, errors of 0.35 remain, as large as before.

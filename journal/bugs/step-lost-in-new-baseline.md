@@ -198,3 +198,5 @@ The 48 markets with one to three reversed steps were not traced, nor rerun after
 `commonRepairOfPeersDoesNotCancelStepInNewBaseline` and `CommonMovementTest` show the cancelled step.
 
 `repairOnUnevenPathIsNotFlagged`, an expected failure, shows what remains: a repaired clock that stays flagged and is miscorrected by 500 µs.
+Its probes and reports are those of a right clock on a path that is uneven by 100 µs, which steps wrong as it narrows its report. `stepFromTrueTimeIsNotTakenForRepair` requires the opposite answer for an even path,
+so trusting the report was not tried, and another threshold would only move the boundary.

@@ -101,6 +101,9 @@ final class ErrorFitter {
     ZoneBias.Estimate bias = ZoneBias.Estimate.NONE;
     double falseShiftNs;
 
+    /** The part of the baseline that is a {@link SharedOffset}. */
+    double sharedOffsetNs;
+
     /** The firms' common shift if the baseline agrees with them only since that, and else 0. */
     double consensusShiftNs;
 
@@ -131,9 +134,9 @@ final class ErrorFitter {
       return summary.path().halfRoundTripNs();
     }
 
-    /** Returns the baseline less the zone's time source's bias and {@link #consensusShiftNs}. */
+    /** Returns the baseline less the zone's bias, the shared offset and the consensus shift. */
     double getBaselineNs() {
-      return summary.path().baselineNs() - bias.valueNs() - consensusShiftNs;
+      return summary.path().baselineNs() - bias.valueNs() - sharedOffsetNs - consensusShiftNs;
     }
 
     /**
@@ -163,6 +166,14 @@ final class ErrorFitter {
           && Math.abs(distanceNs) < Math.abs(commonShiftNs) / 3) {
         consensusShiftNs = commonShiftNs;
       }
+    }
+
+    /** Returns the variance that covers a shared offset of the clock, if its report allows that. */
+    double computeSharedOffsetVariance() {
+      double sizeNs = Math.abs(sharedOffsetNs);
+      return sizeNs > summary.path().errorLimitNs()
+          ? 0
+          : Numbers.square(ErrorModel.estimateDeviationNs(sizeNs));
     }
 
     /** Returns the baseline's Fisher information on the log variance of typical clocks. */
@@ -232,6 +243,9 @@ final class ErrorFitter {
   /** The groups that can have a skew: all with several gateways, except the reference group. */
   private final List<List<Gateway>> groups = new ArrayList<>();
 
+  /** All path groups. */
+  private final List<List<Gateway>> zones;
+
   private final List<List<Gateway>> workers;
 
   private final Set<Integer> referenceIds;
@@ -265,6 +279,7 @@ final class ErrorFitter {
         groups.add(List.copyOf(gateways.subList(firstIndex, gateways.size())));
       }
     }
+    zones = List.copyOf(gateways.stream().collect(groupingBy(each -> each.groupIndex)).values());
     workers =
         List.copyOf(
             gateways.stream().collect(groupingBy(each -> each.summary.path().workerId())).values());
@@ -346,6 +361,10 @@ final class ErrorFitter {
    * skewShares}, the shares of hidden skews.
    */
   private double[] fitGateways(double[] skewShares, boolean isSkewFitted, long commonShiftNs) {
+    // After a common shift, the clocks that have logged on since share its offset.
+    if (commonShiftNs == 0) {
+      zones.forEach(ErrorFitter::assignSharedOffset);
+    }
     startFromMedians();
     if (commonShiftNs != 0) {
       gateways.forEach(each -> each.selectConsensus((double) commonShiftNs));
@@ -455,6 +474,7 @@ final class ErrorFitter {
       }
     }
     for (int index = 0; index < variances.length; index++) {
+      variances[index] += gateways.get(index).computeSharedOffsetVariance();
       if (gateways.get(index).groupIndex != origin.get(0).groupIndex) {
         variances[index] += Math.max(0, originVariance);
       }
@@ -470,6 +490,12 @@ final class ErrorFitter {
                 getKey,
                 summingDouble(
                     each -> each.vote / each.model.computeOffsetVariance(each.skew.variance))));
+  }
+
+  private static void assignSharedOffset(List<Gateway> zone) {
+    SharedOffset offset =
+        SharedOffset.findSharedOffset(zone.stream().map(each -> each.summary.path()).toList());
+    zone.forEach(each -> each.sharedOffsetNs = offset.findOffsetNs(each.summary.path()));
   }
 
   /** Median polish, which no minority of wild baselines can mislead. */
@@ -492,8 +518,6 @@ final class ErrorFitter {
 
   /** Returns whether any path group's time source has a bias. Each firm counts once in a group. */
   private boolean updateBiases() {
-    List<List<Gateway>> zones =
-        List.copyOf(gateways.stream().collect(groupingBy(each -> each.groupIndex)).values());
     List<ZoneBias.Estimate> biases =
         ZoneBias.estimateBiases(zones.stream().map(this::describeClocks).toList());
     for (int index = 0; index < zones.size(); index++) {

@@ -269,6 +269,16 @@ class ScenarioSimulationTest {
     assertAccurate(result);
   }
 
+  @ParameterizedTest
+  @CsvSource({"30, NONE, 0, -1000", "30, NONE, 10, 200"})
+  void hiddenSkewOfSeveralFirmsLeavesAccurateClocksAsAccurateAsRawStamps(
+      int gatewayCount, MarketKind.Bounds bounds, int spanUs, int skewUs) {
+    var kind =
+        new MarketKind(gatewayCount, MarketKind.Clocks.ACCURATE, bounds, spanUs, skewUs, true, 0);
+
+    assertAccurate(SweepResult.simulateKind(kind, 0, 3));
+  }
+
   private static void assertAccurate(SweepResult result) {
     assertTrue(
         Set.of(SweepResult.Limit.CALIBRATION).containsAll(result.findMisses(0)), result.toString());

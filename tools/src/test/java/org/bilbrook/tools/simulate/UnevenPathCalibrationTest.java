@@ -16,4 +16,18 @@ class UnevenPathCalibrationTest {
 
     assertTrue(error <= 0.08, "the calibration error is " + error);
   }
+
+  /** The probes are also those of one clock that is 100 us wrong, which must be corrected. */
+  @Test
+  @ExpectedFailure("journal/bugs/probabilities-on-uneven-paths.md")
+  void hiddenSkewOfOneGatewayKeepsAccuracyOfRawStamps() {
+    var kind =
+        new MarketKind(4, MarketKind.Clocks.ACCURATE, MarketKind.Bounds.NONE, 0, 200, true, 0);
+
+    SweepResult result = SweepResult.simulateKind(kind, 0, 1);
+
+    assertTrue(
+        result.accuracy() >= result.rawAccuracy() - SweepResult.MAX_ACCURACY_LOSS,
+        result.toString());
+  }
 }
