@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.Firm;
 import org.bilbrook.server.node.admin.FirmLimits;
@@ -49,12 +48,8 @@ final class FirmCommand {
       return directory.resolve(firmName + ".credentials").normalize();
     }
 
-    void writeCredentials(List<Credentials> firms) throws IOException {
-      for (Credentials credentials : firms) {
-        Path file = getFile(credentials.firm());
-        SecretFiles.writeSecret(file, credentials.toFileText());
-        System.out.printf("Wrote %s (gateway ids %s)%n", file, credentials.gatewayIds());
-      }
+    void issueCredentials(CredentialsFiles.Issuer issuer) throws IOException {
+      new CredentialsFiles(this::getFile).issueCredentials(issuer);
     }
   }
 
@@ -187,7 +182,7 @@ final class FirmCommand {
         cluster,
         manager -> {
           List<String> firmNames = names == null ? getUnrevokedNames(manager) : names;
-          output.writeCredentials(manager.rotateTokens(firmNames, rotation));
+          output.issueCredentials(stager -> manager.rotateTokens(firmNames, rotation, stager));
         });
   }
 
@@ -317,7 +312,7 @@ final class FirmCommand {
         cluster,
         manager -> {
           precondition.apply(manager);
-          output.writeCredentials(manager.addFirms(specs));
+          output.issueCredentials(stager -> manager.addFirms(specs, stager));
         });
   }
 

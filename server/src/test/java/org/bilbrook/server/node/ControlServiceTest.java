@@ -317,6 +317,23 @@ class ControlServiceTest {
   }
 
   @Test
+  void rotatesOnlyToTokenThatHasBeenStaged() throws IOException {
+    addFirm("acme");
+    var rotation = new TokenRotation(Duration.ofHours(1), false, null);
+    FirmManager.CredentialsStager fullDisk =
+        _ -> {
+          throw new IOException("No space left on device");
+        };
+    assertThrows(IOException.class, () -> firms.rotateTokens(List.of("acme"), rotation, fullDisk));
+    assertEquals(1, store.document.version());
+
+    List<Credentials> staged = new ArrayList<>();
+    List<Credentials> rotated = firms.rotateTokens(List.of("acme"), rotation, staged::addAll);
+
+    assertEquals(rotated.getFirst().toFileText(), staged.getFirst().toFileText());
+  }
+
+  @Test
   void refusesDuplicateAndUnknownFirm() throws IOException {
     addFirm("acme");
     assertThrows(IllegalArgumentException.class, () -> addFirm("acme"));

@@ -8,9 +8,11 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bilbrook.client.Credentials;
 import org.bilbrook.server.node.config.ClusterConfig;
@@ -24,6 +26,11 @@ import org.bilbrook.server.node.topology.LiveTopology;
  */
 public final class FirmManager {
   private static final int TOKEN_LENGTH = 32;
+
+  /** Stores new credentials before the change is submitted, which a failure here prevents. */
+  public interface CredentialsStager {
+    void stageCredentials(List<Credentials> credentials) throws IOException;
+  }
 
   private final AdminClient client;
   private final Duration timeout;
@@ -53,17 +60,23 @@ public final class FirmManager {
 
   /** Adds all firms in one change, and returns their credentials in the same order. */
   public List<Credentials> addFirms(List<FirmSpec> specs) throws IOException {
+    return addFirms(specs, _ -> {});
+  }
+
+  /** Like {@link #addFirms(List)}. A concurrent change can outdate the staged gateway ids. */
+  public List<Credentials> addFirms(List<FirmSpec> specs, CredentialsStager stager)
+      throws IOException {
     List<String> tokens = specs.stream().map(_ -> generateToken()).toList();
     List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
     Map<Integer, String> owners =
         specs.stream().anyMatch(it -> it.gatewayCount() > 0)
             ? GatewayOwnerQuery.fetchOwners(client, timeout)
             : Map.of();
-    FirmRegistry registry =
-        changeRegistry(current -> RegistryEditor.addFirms(current, specs, hashes, owners), true);
-    return IntStream.range(0, specs.size())
-        .mapToObj(index -> createCredentials(registry, specs.get(index).name(), tokens.get(index)))
-        .toList();
+    return issueTokens(
+        specs.stream().map(FirmSpec::name).toList(),
+        tokens,
+        current -> RegistryEditor.addFirms(current, specs, hashes, owners),
+        stager);
   }
 
   /** Replaces the tokens of {@code names} in one change, which ends their sessions. */
@@ -74,6 +87,12 @@ public final class FirmManager {
   /** Replaces the tokens of {@code names} in one change, and returns the new credentials. */
   public List<Credentials> rotateTokens(List<String> names, TokenRotation rotation)
       throws IOException {
+    return rotateTokens(names, rotation, _ -> {});
+  }
+
+  /** Like {@link #rotateTokens(List, TokenRotation)}, and first stages the credentials. */
+  public List<Credentials> rotateTokens(
+      List<String> names, TokenRotation rotation, CredentialsStager stager) throws IOException {
     List<String> tokens = names.stream().map(_ -> generateToken()).toList();
     List<String> hashes = tokens.stream().map(FirmRegistry::hashToken).toList();
     Set<FirmRole> roles = rotation.roles();
@@ -81,14 +100,11 @@ public final class FirmManager {
         (roles != null && roles.contains(FirmRole.GATEWAY)) || rotation.gatewayCount() != null
             ? GatewayOwnerQuery.fetchOwners(client, timeout)
             : Map.of();
-    FirmRegistry registry =
-        changeRegistry(
-            current ->
-                RegistryEditor.rotateTokens(current, names, hashes, rotation, utcTimeMs, owners),
-            true);
-    return IntStream.range(0, names.size())
-        .mapToObj(index -> createCredentials(registry, names.get(index), tokens.get(index)))
-        .toList();
+    return issueTokens(
+        names,
+        tokens,
+        current -> RegistryEditor.rotateTokens(current, names, hashes, rotation, utcTimeMs, owners),
+        stager);
   }
 
   /** Returns new credentials that permit only the firm's feed. They replace earlier such ones. */
@@ -254,10 +270,32 @@ public final class FirmManager {
         Base64.getEncoder().encodeToString(content));
   }
 
-  private Credentials createCredentials(FirmRegistry registry, String name, String token) {
-    Firm firm = RegistryEditor.getFirm(registry, name);
+  /** Commits {@code edit}, which gives each of {@code names} the token at the same index. */
+  private List<Credentials> issueTokens(
+      List<String> names,
+      List<String> tokens,
+      Function<FirmRegistry, List<Firm>> edit,
+      CredentialsStager stager)
+      throws IOException {
+    stager.stageCredentials(listCredentials(edit.apply(getRegistry()), names, tokens));
+    return listCredentials(changeRegistry(edit, true).getFirms(), names, tokens);
+  }
+
+  private List<Credentials> listCredentials(
+      List<Firm> firms, List<String> names, List<String> tokens) {
+    Map<String, Firm> firmsByName =
+        firms.stream().collect(Collectors.toMap(Firm::name, Function.identity()));
+    return IntStream.range(0, names.size())
+        .mapToObj(
+            index ->
+                createCredentials(
+                    Objects.requireNonNull(firmsByName.get(names.get(index))), tokens.get(index)))
+        .toList();
+  }
+
+  private Credentials createCredentials(Firm firm, String token) {
     return new Credentials(
-        name,
+        firm.name(),
         token,
         caCertificate,
         firm.gatewayIds(),

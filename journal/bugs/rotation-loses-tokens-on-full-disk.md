@@ -1,0 +1,14 @@
+# A rotation on a full disk lost the new tokens
+
+Fixed. Found by an independent model tester of the disks.
+
+**Symptom.** `firm rotate --all --overlap` committed the new tokens, and failed to write them, with no word about the commit. Its repeat was refused during the overlap, and the firms were locked out after it.
+
+**Cause.** The command checked only the directory's permissions, and wrote the files after the commit. An interruption between the two steps had the same effect.
+
+**Fix.** `add`, `import` and `rotate` write `NAME.credentials.pending` first, and rename it after the commit (`CredentialsFiles`). A check of the free space would not have covered an interruption.
+`firm read-only` is unchanged, since it can be repeated at once.
+
+**Cost.** One more read of the registry, and one more sync of the directory for each firm.
+
+**Test.** `ControlServiceTest.rotatesOnlyToTokenThatHasBeenStaged`. It needs the new parameter, so only the tester's run on a full volume failed before the fix.
