@@ -244,6 +244,22 @@ class ResentOrderTest {
     assertNoClampedOrder(0);
   }
 
+  /** The worker resumes, and reads a logon whose connection the gateway has already closed. */
+  @ParameterizedTest
+  @ValueSource(ints = {22, 96})
+  void refusesNothingAsLateAfterHandoverIsInterrupted(int gapMs) {
+    startTrading(fixture, 2);
+    fixture.workerNetworks[0].setPaused(true);
+    fixture.runMilliseconds(gapMs);
+    fixture.workerNetworks[1].setPaused(true);
+    fixture.runMilliseconds(700);
+    fixture.workerNetworks[1].setPaused(false);
+    fixture.runMilliseconds(1500);
+    fixture.drainAndVerify();
+
+    assertEquals(Set.of(RefusalReason.OVERLOADED), fixture.gateways.getFirst().getRefusalReasons());
+  }
+
   private void startHandoverAfterOutage() {
     startTrading(fixture, 2);
     fixture.leader.crash();

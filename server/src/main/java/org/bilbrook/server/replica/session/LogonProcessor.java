@@ -172,8 +172,13 @@ final class LogonProcessor {
     if (holdNs > 0) {
       streams.getHold().add(gatewayId, floorNs);
     }
-    long stallStartNs = outages.takeStallStartNs(gatewayId, previousSource);
-    scheduleAcceptance(request, floorNs, Math.min(stallStartNs, delayStartNs), holdNs);
+    long backlogStartNs =
+        Math.min(outages.takeStallStartNs(gatewayId, previousSource), delayStartNs);
+    if (backlogStartNs != Long.MAX_VALUE) {
+      // This session may end before the gateway has resent anything.
+      outages.recordStall(gatewayId, backlogStartNs);
+    }
+    scheduleAcceptance(request, floorNs, backlogStartNs, holdNs);
   }
 
   private void scheduleAcceptance(
