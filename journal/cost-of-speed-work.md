@@ -46,7 +46,8 @@ exited with 0, but could judge neither `spread` nor `punctual_refusal`.
 No cause is traced for any of these.
 
 - The share marked late doubled in all three pairs of `faults`, and rose in three of four pairs of `peak-baskets`.
-- A killed leader's outage was 15 to 35 ms longer in all three pairs.
+- A killed leader's outage was 15 to 35 ms longer in all three pairs. Three later traces on a busy machine could not resolve so small a difference. In each, the killed process's sockets closed after about 300 ms, so
+  `election_timeout` detects the failure. The new leader then took 67 to 170 ms to its first outcome, in which its thread had gaps of 20 to 100 ms. In one trace that process loaded 78 classes, mostly lambdas of the registry, the topology and the membership.
 - Two of five runs of `peak` refused orders as `OVERLOADED` after: 119,026 in A, and 196,758 in C, all in the warm-up and on a
   quiet host. The runs before refused none in those pairs. The warm-up's refusals were not kept for pairs B.
 

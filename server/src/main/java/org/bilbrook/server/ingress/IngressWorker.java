@@ -442,9 +442,9 @@ public final class IngressWorker implements Agent {
     }
 
     @Override
-    public void onGatewayDisplaced(int gatewayId, long nowNs) {
+    public void onGatewaysDisplaced(BitSet gatewayIds, long nowNs) {
       catchUp.recordDisplacement(nowNs);
-      standbys.requestEvacuation(gatewayId, nowNs);
+      standbys.requestEvacuations(gatewayIds, nowNs);
     }
 
     @Override

@@ -65,10 +65,8 @@ final class LeaderLink {
     /** The next leader has another history, to which no session or fragment of this one belongs. */
     void onEpochChanged();
 
-    /**
-     * The worker of a gateway is failing, slow or stopping. Repeated until the gateway has moved.
-     */
-    void onGatewayDisplaced(int gatewayId, long nowNs);
+    /** The workers of these gateways are failing, slow or stopping. Repeated until they move. */
+    void onGatewaysDisplaced(BitSet gatewayIds, long nowNs);
 
     /**
      * A leader accepted this source; the log has only the sessions in {@code gatewayIdsBySession}.
@@ -102,6 +100,7 @@ final class LeaderLink {
   private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
   private final SourceHeartbeatEncoder heartbeat = new SourceHeartbeatEncoder();
   private final List<Replica> replicas = new ArrayList<>();
+  private final BitSet displacedGatewayIds = new BitSet();
   private final Network network;
   private final Supplier<List<IngressConfig.Replica>> replicaSource;
   private final RandomGenerator random;
@@ -435,8 +434,12 @@ final class LeaderLink {
     if (headerDecoder.blockLength() > SourceStatusDecoder.meanReadLengthEncodingOffset()) {
       meanReadLength += status.meanReadLength();
     }
+    displacedGatewayIds.clear();
     for (var gateway : status.displacedGateways()) {
-      listener.onGatewayDisplaced(gateway.gatewayId(), nowNs);
+      displacedGatewayIds.set(gateway.gatewayId());
+    }
+    if (!displacedGatewayIds.isEmpty()) {
+      listener.onGatewaysDisplaced(displacedGatewayIds, nowNs);
     }
   }
 

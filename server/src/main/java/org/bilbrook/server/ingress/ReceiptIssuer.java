@@ -1,5 +1,7 @@
 package org.bilbrook.server.ingress;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.protocol.FormatException;
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * one message for all gateways, so a worker only copies it. Thread-safe.
  */
 public final class ReceiptIssuer {
+  private static final int MAX_OPENED_RECEIPT_COUNT = 16;
+
+  /** The gateways of a failed ingress all bring one of its last few receipts. */
+  private final Map<String, Receipt> openedReceiptsByText = new ConcurrentHashMap<>();
+
   private final WitnessStore store;
   private final @Nullable ReceiptKey key;
   private volatile @Nullable DirectBuffer message;
@@ -42,8 +49,15 @@ public final class ReceiptIssuer {
    * @throws FormatException if the receipt is not authentic
    */
   ReceiptVerdict checkReceipt(Logon logon) {
-    Receipt receipt = key == null ? null : key.openReceipt(logon.receipt());
+    Receipt receipt = key == null ? null : openReceipt(key, logon.receipt());
     return receipt == null ? ReceiptVerdict.CONSISTENT : store.recordReceipt(receipt);
+  }
+
+  private @Nullable Receipt openReceipt(ReceiptKey receiptKey, String text) {
+    if (openedReceiptsByText.size() >= MAX_OPENED_RECEIPT_COUNT) {
+      openedReceiptsByText.clear();
+    }
+    return openedReceiptsByText.computeIfAbsent(text, receiptKey::openReceipt);
   }
 
   private static DirectBuffer encodeMessage(String receipt) {

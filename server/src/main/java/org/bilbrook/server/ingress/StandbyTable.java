@@ -103,10 +103,10 @@ final class StandbyTable {
         .orElse(null);
   }
 
-  /** Requests a gateway to leave its worker, unless a request is pending. */
-  void requestEvacuation(int gatewayId, long nowNs) {
+  /** Requests each gateway without a pending request to leave its worker. */
+  void requestEvacuations(BitSet gatewayIds, long nowNs) {
     for (Standby standby : standbys) {
-      if (standby.request.gatewayId() == gatewayId && nowNs - standby.moveDeadlineNs >= 0) {
+      if (gatewayIds.get(standby.request.gatewayId()) && nowNs - standby.moveDeadlineNs >= 0) {
         sendMove(standby, nowNs);
         monitor.recordMove("here: the leader finds their worker silent, slow or stopping");
       }
