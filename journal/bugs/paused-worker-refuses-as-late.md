@@ -9,6 +9,6 @@ Seen once by an independent model tester: an ingress was paused for 2.1 s during
 **The first fix missed reconnections.** A second model tester paused the only ingress while the replicas were paused. The clients logged on again, and about 21,000 orders still got `WINDOW_CLOSED`, because only the leader
 told a new session about a stall. A logon within a second of the stall's end now gets it from the worker.
 
-**Still refused.** The worker could wait for the backlog, but a firm could then fill its buffer on purpose and backdate across the whole stall, with what it learns after it. With a leader, the gateway is handed over instead.
+A worker now also [waits for such a backlog](backlog-after-worker-stall.md) while it arrives quickly.
 
 **Test.** `PausedWorkerTest`.

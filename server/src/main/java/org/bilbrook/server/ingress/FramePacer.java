@@ -36,6 +36,9 @@ final class FramePacer {
   private static final int INTERVALS_PER_LIGHT_ARRIVAL = 3;
   private static final int LIGHT_BURST_COUNT = 4;
 
+  /** After a stall, one of this many light gateways sends periodically. */
+  private static final int LIGHT_GATEWAYS_PER_PERIODIC = 8;
+
   /** Timers of common runtimes are no finer, so a frame is never late by a shorter interval. */
   private static final long MIN_ENFORCED_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
@@ -216,6 +219,17 @@ final class FramePacer {
         lightHeartbeatIntervalNs > intervalNs
             && !pace.stampPosition.isLow()
             && isLight(pace, pace.isOnDemand, nowNs);
+  }
+
+  /**
+   * Records a late frame of a gateway on demand. After a shared stall, the heartbeats of all its
+   * gateways are due together, and none would show a second stall before then. Some of them
+   * therefore send periodically for a while. See journal/bugs/light-gateways-in-repeated-stalls.md.
+   */
+  void recordLateFrame(SessionPace pace, long nowNs) {
+    if (pace.gatewayHash % LIGHT_GATEWAYS_PER_PERIODIC == 0) {
+      pace.busyEndNs = Math.max(pace.busyEndNs, nowNs + LEARNING_PERIOD_NS / 2);
+    }
   }
 
   /** Records whether the gateway is flagged as a backdater, after the arrivals of its frame. */

@@ -211,6 +211,11 @@ final class FrameProcessor {
     }
     session.estimator.setBacklogged(
         !frame.isWatermark && frame.recordsLength >= MIN_BACKLOG_RECORDS_LENGTH);
+    // A frame that only this worker has read late must not add frames to its load.
+    long earliestArrivalNs = marketTimeNs - (receiveTimeNs - drainTimeNs);
+    if (session.pace.isOnDemand && earliestArrivalNs > session.window.dueNs) {
+      pacer.recordLateFrame(session.pace, receiveTimeNs);
+    }
     pacer.recordArrivals(session.pace, frame.stampCount, receiveTimeNs);
     pacer.recordBackdating(
         session.pace, session.estimator.getStatus() == ClockStatus.BACKDATING, receiveTimeNs);
@@ -219,6 +224,8 @@ final class FrameProcessor {
       session.window.minOpenNs = 0;
     } else if (frame.isWatermark) {
       advanceWatermark(session, marketTimeNs);
+    } else {
+      session.window.advanceBacklog(Math.min(session.orderFloorNs, marketTimeNs - maxWindowNs));
     }
     if (frame.isWatermark) {
       admission.tryEndHandover(session, session.estimator.getWatermarkNs(), receiveTimeNs);

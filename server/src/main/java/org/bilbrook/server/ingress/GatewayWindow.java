@@ -43,6 +43,12 @@ final class GatewayWindow {
    */
   long workerStallStartNs = Long.MAX_VALUE;
 
+  /**
+   * If the gateway was late after a stall of the worker, it catches up without a charge while it is
+   * late by less than the time that remains until this. 0 once it is punctual again.
+   */
+  long catchUpEndNs;
+
   /** The session whose connection has closed, while slots still wait for this window; else 0. */
   long disconnectedSessionId;
 
@@ -73,7 +79,24 @@ final class GatewayWindow {
     if (dueNs >= nowNs) {
       stallChargeNs = 0;
       workerStallStartNs = Long.MAX_VALUE;
+      catchUpEndNs = 0;
     }
+  }
+
+  /** Takes the orders of a frame without a watermark as the progress of a catch-up. */
+  void advanceBacklog(long orderFloorNs) {
+    if (catchUpEndNs != 0 && orderFloorNs > watermarkNs) {
+      dueNs += orderFloorNs - watermarkNs;
+      watermarkNs = orderFloorNs;
+    }
+  }
+
+  /**
+   * Returns whether a late gateway delivers its backlog at twice the speed of time since a stall of
+   * the worker. No slot then stays open longer than the stall itself has kept one.
+   */
+  boolean isCatchingUp(long drainTimeNs) {
+    return drainTimeNs - watermarkNs - getUsualWaitNs() <= catchUpEndNs - drainTimeNs;
   }
 
   boolean isDisconnected() {

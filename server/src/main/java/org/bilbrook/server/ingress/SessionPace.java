@@ -4,6 +4,9 @@ import org.bilbrook.core.SplitMix64;
 
 /** What {@link FramePacer} knows about one session, and what it has announced to it. */
 final class SessionPace {
+  /** A non-negative hash of the gateway id. */
+  final long gatewayHash;
+
   /** Counts frames from an arbitrary start, which gives the session's replies their phase. */
   long frameCount;
 
@@ -41,7 +44,8 @@ final class SessionPace {
   long announcedLingerNs;
 
   SessionPace(int gatewayId) {
-    frameCount = SplitMix64.mixBits(gatewayId) >>> Integer.SIZE;
+    gatewayHash = SplitMix64.mixBits(gatewayId) >>> Integer.SIZE;
+    frameCount = gatewayHash;
   }
 
   /** Returns whether the last announcement asked for frames on demand. */

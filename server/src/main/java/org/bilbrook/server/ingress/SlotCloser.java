@@ -192,6 +192,9 @@ final class SlotCloser {
       recordWorkerStall(previousScanTimeNs - maxWindowNs, nowNs);
     }
     previousScanTimeNs = nowNs;
+    // The rest of a longer step is this worker's own delay, which can hide a shared stall.
+    long elapsedNs = Math.min(drainTimeNs - previousDrainTimeNs, maxWindowNs / 2);
+    long ownDelayNs = drainTimeNs - previousDrainTimeNs - elapsedNs;
     boolean isInGrace = drainTimeNs < graceEndNs;
     for (int index = 0; index < windows.size(); index++) {
       GatewayWindow window = windows.get(index);
@@ -204,6 +207,15 @@ final class SlotCloser {
         continue;
       }
       if (drainTimeNs > window.dueNs) {
+        if (ownDelayNs > 0) {
+          window.catchUpEndNs = Math.max(window.catchUpEndNs, drainTimeNs + ownDelayNs);
+        }
+        if (window.isCatchingUp(drainTimeNs) && !window.isDisconnected()) {
+          // Its frames wait in a socket buffer, or behind one that the stall has filled.
+          reachableCount++;
+          closableThroughNs = limitClosure(closableThroughNs, window, window.watermarkNs);
+          continue;
+        }
         window.isAwaited = drainTimeNs >= window.creditStartNs;
         if (window.isAwaited) {
           lateWindows.add(window);
@@ -230,7 +242,8 @@ final class SlotCloser {
     if (!lateWindows.isEmpty()) {
       // A gateway on demand is late only after a whole heartbeat interval.
       isLosingGateways |= lastReachableWatermarkNs < firstDueNs && isHoldAvailable(drainTimeNs);
-      closableThroughNs = chargeLateWindows(closableThroughNs, drainTimeNs, reachableCount == 0);
+      closableThroughNs =
+          chargeLateWindows(closableThroughNs, drainTimeNs, elapsedNs, reachableCount == 0);
       lateWindows.clear();
     }
     if (isCutOff) {
@@ -271,7 +284,8 @@ final class SlotCloser {
   }
 
   /** Limits {@code punctualThroughNs} by the watermarks of the late gateways that stay awaited. */
-  private long chargeLateWindows(long punctualThroughNs, long drainTimeNs, boolean areAllLost) {
+  private long chargeLateWindows(
+      long punctualThroughNs, long drainTimeNs, long elapsedNs, boolean areAllLost) {
     long lateFirmCount = countFirms(lateWindows);
     // Some gateway is the last to recover from a shared stall, which must not end its wait.
     if (lateFirmCount >= peakFirmCount || drainTimeNs > peakEndNs) {
@@ -282,8 +296,6 @@ final class SlotCloser {
       // Gateways on demand may be in the same stall, and their orders may arrive last.
       graceEndNs = drainTimeNs + settings.slackNs();
     }
-    // The rest of a longer step is this worker's own delay, which can hide a shared stall.
-    long elapsedNs = Math.min(drainTimeNs - previousDrainTimeNs, maxWindowNs / 2);
     if (lateFirmCount >= MIN_CONGESTED_FIRM_COUNT) {
       sharedLatenessNs += drainTimeNs - previousDrainTimeNs;
     }
