@@ -47,13 +47,19 @@ With 0.5.0 on 32 vCPUs, a warm-up of 10 s and 7 measured seconds, the runs alter
 | None | 2.3, 2.1, 2.0 | 3.5, 4.0, 3.6 | 1.5, 1.4, 1.3 |
 | All | 2.2, 2.1, 2.1 | 5.0, 5.1, 6.8 | 3.3, 1.8, 4.7 |
 
-**The p99 rises by 28 to 87%, so the target of 20% is missed.** Handshakes are not the cause here: in a profile they took 0.1 cores of each ingress, and bad connections about 5% of its worker.
+**The p99 rose by 28 to 87%, so the target of 20% was missed.** Handshakes are not the cause here: in a profile they took 0.1 cores of each ingress, and bad connections about 5% of its worker.
 Of the slowest batches, 84, 87 and 116 waited about 5 ms for one gateway, the one that reconnects with a backlog, and at most 7 for any other in the window stage.
 
-By reading, that wait is not charged. `FrameProcessor.advanceWatermark` adds a gateway's recent transit, up to `max_window`, to the time at which it is late and to `minOpenNs`, and the frames of a backlog have a long transit.
-The rule below only withholds credit once a looping gateway is late. Ignoring its transit too was not built; it would refuse an honest looping gateway on a long path.
-`WindowTest.doesNotWaitForTransitOfBacklogInReconnectLoop` is an expected failure: a looping gateway's one frame, 4 ms old, raises another's worst latency from 3.3 ms to 6.1.
-With a transit of 0 for a looping gateway, as an experiment, it was 2.7 ms. That confirms the cause in simulation.
+That wait was not charged. `FrameProcessor.advanceWatermark` adds a gateway's recent transit, up to `max_window`, to the time at which it is late and to `minOpenNs`, and the frames of a backlog have a long transit.
+The rule below only withholds credit once a looping gateway is late. In `WindowTest.doesNotWaitForTransitOfBacklogInReconnectLoop`, a looping gateway's one frame, 4 ms old, raised another's worst latency from 3.3 ms to 6.1.
+
+| Option | Result |
+|---|---|
+| A transit of 0 for a looping gateway | 2.7 ms, but it would refuse an honest looping gateway on a long path |
+| The transit of the gateway's last long session | Not built: it needs state across sessions, and a gateway that is new to a worker has none |
+| **A looping gateway's transit counts once it has sent watermarks for that long** | Under 4 ms. A backlog has drained by then, and a path has not. `waitsForLongPathOfGatewayInReconnectLoop` refuses nothing from 10 ms after each logon on a 3 ms path |
+
+The runs on real processes have not been repeated since, so the target is met only in simulation.
 
 ## The reconnect loop
 

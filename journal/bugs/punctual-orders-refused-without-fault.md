@@ -35,6 +35,24 @@ An independent model tester accepted this as [a limit in principle](../../docs/c
 A small host now has up to four gateway threads. One run on 10 CPUs of a shared machine then refused 0.15% as late, against 23% in one run before, which compilers also disturbed. In `quiet.toml`, one run refused
 8 orders in the warm-up and none afterwards.
 
-**Open.** No stall of the gateway's own thread explains 22,069 of the remaining 37,220 refusals in `ramp.toml`. That run had 15,401 requests for the stream, and in a similar one the ingresses' sockets dropped 4,855 datagrams, so the repair of a
-lost datagram may be charged to the gateway. That is not shown. On 0.4.0, a quiet market refused nine orders while a follower restarted, and under overlapping faults two runs of an independent model tester refused 1% and 10%.
-Those were not traced, and there is no expected-failure test.
+**The trace.** A model developer's temporary code logged, for each order that was refused as late, its age when its frame was sent, when that reached the worker's socket and when it was read, and why its slot had closed.
+The machine was shared with other jobs, so stalls were far more frequent than on a quiet host. Each row is one run.
+
+| Run | Refused as late | Sent over 1 ms after its linger time | In a session's first frames | Others |
+|---|---|---|---|---|
+| `faults.toml` with two kills | 8.39 million | 98.7% | 1.3% | 1,662, delayed between the probe and the worker's socket; all but 4 of gateways that were no longer awaited |
+| `ramp.toml` on 10 CPUs, only up to 250,000 orders a second | 2,251 | All | 0 | 0 |
+| `quiet.toml`, shortened, with 200 participants | 1,191 | 311 | 880, of which the sampled ones were 0.1 to 4.4 s old | 0 |
+| 70 s of overlapping kills, pauses, cuts and resets, with the tester's recorder | 24 | All; 23 from the gateway that stamps stale times on purpose | 0 | 0 |
+
+So nearly all of them had waited in the load generator, mostly in stalls beyond `max_shared_stall`. The guess that the repair of lost datagrams is charged to the gateway was not confirmed: no refused order was a repaired one.
+In `quiet.toml`, 68 of the 311 were of gateways on demand that were still awaited, mostly in stalls for which the market should have waited. That, and random faults of only the service in virtual time, gave three causes in the service:
+
+| Cause | Now |
+|---|---|
+| [A shared stall that follows another](light-gateways-in-repeated-stalls.md) was noticed too late | Nothing is refused |
+| [A backlog behind a stalled worker](backlog-after-worker-stall.md) was charged to its firm | Nothing is refused, unless the worker stalls again before it has read the backlog. Then the reason is `OVERLOADED` |
+| [A second logon in one handover](interrupted-handover-refuses-as-late.md) counted as the gateway's own doing | The reason is `OVERLOADED` |
+
+**Open.** `quiet.toml` and `ramp.toml` have not been run since these fixes, so their targets of no refusal and 0.1% are not shown. An earlier run of `ramp.toml` had 22,069 refusals that no stall explained, at rates that the trace did not reach.
+The 10% of an independent model tester under overlapping faults did not recur. No deterministic test shows a remaining cause.

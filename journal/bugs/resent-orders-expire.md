@@ -9,6 +9,15 @@ Orders are also refused, as late, if the market does not wait at all: when a gat
 
 **Cause.** The failed ingress was the only witness of their arrival, so the service cannot tell them from backdated orders.
 
-**Fix.** None was attempted. Frames or their digests [sent to a second ingress](unflagged-backdating.md) would prove the arrival, at twice the frames.
+**What a fix can reach.** The reason is now right [if a handover is interrupted](interrupted-handover-refuses-as-late.md), and [resets that only the gateways see](reset-seen-only-by-gateways.md) get a handover. Nothing was built for the rest.
+
+| Option | A slow resend | A crash in a long outage |
+|---|---|---|
+| A longer hold, or one that lasts while the gateway makes progress | A firm that resends slowly on purpose looks the same, and would hold the market and backdate for as long | No effect |
+| A higher age limit | No effect | A firm could backdate by the whole outage, and a declared bound ends at 2.1 s |
+| Digests of the frames at a second ingress, or a signed receipt from the first | They prove an order's age, but the market must still wait for its bytes, which a firm can withhold | Would fix it. It needs new messages and both clients |
+| Whole frames [at a second ingress](unflagged-backdating.md) | Would fix it, at twice the frames and bytes | Would fix it |
+
+Without a second copy, the slow resend is a limit in principle: no evidence tells a slow link from a slow firm, and they need opposite answers. The service could keep that copy, so both cases stay open.
 
 **Tests.** The expected failures `SlowHandoverTest.refusesNothingIfResendOutlastsHold` and `ResentOrderTest.acceptsAllPunctualOrdersOfWorkerThatCrashedInOutage`.
