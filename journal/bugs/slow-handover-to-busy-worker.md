@@ -30,4 +30,4 @@ On real processes the interval then stayed at 20 ms for a quarter of a second. I
 
 **Open.** The outage at the peak rate was not measured again. The next option is to read standby connections and resending sessions before the others, since the market waits only for those.
 
-**Test.** The expected failure `BusyWorkerHandoverTest.endsOutageWithin300MsOnSlowHost` takes 321 ms.
+**Test.** The expected failure `BusyWorkerHandoverTest.endsOutageWithin300MsOnSlowHost` takes 426 ms, on a host that is about twice as slow as that of the passing test.

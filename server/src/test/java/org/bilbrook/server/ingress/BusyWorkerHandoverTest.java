@@ -18,7 +18,7 @@ class BusyWorkerHandoverTest {
   @Test
   @ExpectedFailure("journal/bugs/slow-handover-to-busy-worker.md")
   void endsOutageWithin300MsOnSlowHost() {
-    assertShortOutage(new CpuCosts(100_000, 250_000, 5, 5, 0, 0, 1));
+    assertShortOutage(new CpuCosts(120_000, 350_000, 5, 5, 0, 0, 1));
   }
 
   /** Each of a worker's 30 gateways stands for ten, so {@code costs} are ten times a real one's. */
