@@ -44,11 +44,11 @@ public final class BackdatingDetector {
   private double minAgeNs = Double.POSITIVE_INFINITY;
   private double maxOverlapNs;
 
-  /** The least suspect overlap of the interval's orders that were refused as late. */
-  private double minRefusedOverlapNs = Double.POSITIVE_INFINITY;
+  /** The least suspect overlap of the interval's refused orders, and those over maxAgeNs old. */
+  private double minDoubtfulOverlapNs = Double.POSITIVE_INFINITY;
 
   /** The largest such overlap on which {@link #suspectCount} depends. */
-  private double countedRefusedOverlapNs;
+  private double countedDoubtfulOverlapNs;
 
   private double jitterTailNs;
   private int suspectCount;
@@ -61,7 +61,7 @@ public final class BackdatingDetector {
   private double lastAgeNs;
   private double lastOverlapNs;
 
-  /** Orders older than {@code maxAgeNs} are ignored, since their windows have closed. */
+  /** An overlap above {@code maxAgeNs} is ignored, since its window has closed. */
   BackdatingDetector(double maxAgeNs) {
     this.maxAgeNs = maxAgeNs;
   }
@@ -76,8 +76,13 @@ public final class BackdatingDetector {
    */
   void addFrame(long nowNs, double ageNs, double overlapNs, double jitterTailNs) {
     recordAge(nowNs, ageNs, overlapNs, jitterTailNs);
-    if (isSuspectOverlap(overlapNs)) {
+    if (!isSuspectOverlap(overlapNs)) {
+      return;
+    }
+    if (ageNs < maxAgeNs) {
       maxOverlapNs = Math.max(maxOverlapNs, overlapNs);
+    } else {
+      minDoubtfulOverlapNs = Math.min(minDoubtfulOverlapNs, overlapNs);
     }
   }
 
@@ -89,7 +94,7 @@ public final class BackdatingDetector {
     if (overlapNs > jitterTailNs && overlapNs < maxAgeNs) {
       recordAge(nowNs, ageNs, overlapNs, jitterTailNs);
       if (isSuspectOverlap(overlapNs)) {
-        minRefusedOverlapNs = Math.min(minRefusedOverlapNs, overlapNs);
+        minDoubtfulOverlapNs = Math.min(minDoubtfulOverlapNs, overlapNs);
       }
     }
   }
@@ -153,32 +158,32 @@ public final class BackdatingDetector {
   }
 
   /**
-   * An application that stalls between a stamp and its submission also has refused orders with an
-   * overlap. Unlike a backdater, it has other orders that are younger than that overlap.
+   * An application that stalls between a stamp and its submission also has refused or old orders
+   * with an overlap. Unlike a backdater, it has other orders that are younger than that overlap.
    */
-  private void applyRefusedOverlap() {
-    if (excessNs == 0 && minAgeNs + 2 * jitterTailNs + TOLERANCE_NS < countedRefusedOverlapNs) {
+  private void applyDoubtfulOverlap() {
+    if (excessNs == 0 && minAgeNs + 2 * jitterTailNs + TOLERANCE_NS < countedDoubtfulOverlapNs) {
       suspectCount = 0;
     }
     double maxShiftNs = minAgeNs;
     if (suspectCount == 0) {
-      countedRefusedOverlapNs = 0;
+      countedDoubtfulOverlapNs = 0;
     } else {
       maxShiftNs = Math.min(maxShiftNs, recentAgesNs.getQuantile(0));
     }
-    if (maxOverlapNs == 0 && minRefusedOverlapNs <= maxShiftNs + jitterTailNs) {
-      maxOverlapNs = minRefusedOverlapNs;
-      countedRefusedOverlapNs = Math.max(countedRefusedOverlapNs, maxOverlapNs);
+    if (maxOverlapNs == 0 && minDoubtfulOverlapNs <= maxShiftNs + jitterTailNs) {
+      maxOverlapNs = minDoubtfulOverlapNs;
+      countedDoubtfulOverlapNs = Math.max(countedDoubtfulOverlapNs, maxOverlapNs);
     }
-    minRefusedOverlapNs = Double.POSITIVE_INFINITY;
+    minDoubtfulOverlapNs = Double.POSITIVE_INFINITY;
   }
 
   private void closeInterval() {
-    applyRefusedOverlap();
+    applyDoubtfulOverlap();
     if (minAgeNs < TOLERANCE_NS) {
       suspectCount = 0;
       addRecoveryScore(FRESH_INTERVAL_SCORE);
-    } else if (minAgeNs >= maxAgeNs || maxOverlapNs == 0) {
+    } else if (maxOverlapNs == 0) {
       recentAgesNs.addValue(minAgeNs);
       // A single backdated order rarely has an overlap, so its absence is weak evidence.
       boolean isAgeConsistentWithShift = excessNs > 0 && minAgeNs >= recentOverlapsNs.getMedian();
