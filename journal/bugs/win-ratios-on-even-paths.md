@@ -1,6 +1,6 @@
 # Win ratios outside 0.7 to 1.3 on even paths
 
-**Open** for [a small, distant zone](#a-small-distant-zone).
+**Open** for [a small, distant zone](#a-small-distant-zone) with a large mean error.
 
 `sweep --case` missed its win ratios of 0.7 to 1.3 for clocks that drift or step (`--seed 3001 --markets 4`). It was not sampling noise: with true offsets, the same
 races gave 0.92 to 1.09. Nor was it the drift or the step. Each clock's residual over time showed two causes.
@@ -70,7 +70,20 @@ Without any event, 21 of 125 racing clocks in the distant zone are outside the r
 
 A smaller part is the logon's. If a drift starts within about 0.3 s of one, the forming baseline takes it for wander, and the clock is up to 14 µs wrong for under 0.5 s.
 
-**Not tried.** Lower prior odds of a distant zone's skew would trade this against `zone-skew`, and need a new [calibration](../calibration.md). Carrying the usual rate between a host's clocks
-across a logon would show the early drift, and needs a new version of the stored record.
+**Not tried.** Carrying the usual rate between a host's clocks across a logon would show the early drift, and needs a new version of the stored record.
 
-**Test.** Two expected failures in `WinRatioTest`.
+## Lower odds of a skew
+
+The fit gave a distant group odds of 4 to 1 for a skew, so even a mean error of one standard error passed for one. The corrections now use odds of 0.4.
+
+| Odds | `drift-logons`, seeds 54001 to 54040: markets outside 0.7 to 1.3 | Win ratios of all clocks | Accuracy, % | Accuracy in `zone-skew`, four seeds, % |
+|---|---|---|---|---|
+| 4 | 3 | 0.55 to 3.49 | 85.6 | 83.9 |
+| **0.4** | 1 | 0.68 to 1.94 | 85.9 | 83.0 |
+| 0.02 | | | | 79.7 |
+
+Odds of 0.4 for the published deviations too raised the calibration error of `hidden-skew` above its limit, so those keep 4. Seven other cases lost no accuracy.
+
+A mean error of several standard errors still passes for a skew. That is [the limit in principle](../../docs/concepts/limits.md#a-wrong-clock-or-an-uneven-path) of a zone's time source, and the last row shows what the opposite answer costs.
+
+**Tests.** `WinRatioTest`. Its two former expected failures pass, and seed 54031 is a new one.

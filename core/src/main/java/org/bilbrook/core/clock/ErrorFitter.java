@@ -35,18 +35,21 @@ final class ErrorFitter {
    * @param sampleDeviationNs the error of a mean beyond its standard error, times its firm count
    * @param maxScatterNs up to this distance from a mean, a clock adds to the mean's standard error
    *     even if the clock has no weight in it
+   * @param maxSkewOdds the odds that a distant group shares an asymmetry against the reference
+   *     group. High odds leave a small group's chance mean error uncorrected
    */
   private record Prior(
       List<Double> classShares,
       double firmCount,
       double pathRisk,
       double sampleDeviationNs,
-      double maxScatterNs) {}
+      double maxScatterNs,
+      double maxSkewOdds) {}
 
   private static final Prior GOOD_CLOCKS =
-      new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 3, 0.05, 12_000, 0);
+      new Prior(List.of(0.85, 0.05, 0.08, 0.02, 0.2), 3, 0.05, 12_000, 0, 0.4);
   private static final Prior TYPICAL_CLOCKS =
-      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 2, 0.67, 10_000, 50_000);
+      new Prior(List.of(0.2, 0.05, 0.5, 0.25, 6.0), 2, 0.67, 10_000, 50_000, 4);
 
   /** The weight of the presumption that no path has a hidden skew, in firms. */
   private static final double PRIOR_FIRM_COUNT = 3;
@@ -57,14 +60,14 @@ final class ErrorFitter {
   /** Two workers' market times differ if their centres do by more standard errors than this. */
   private static final double MAX_CENTRE_SCORE = 5;
 
-  /** The prior odds that a group shares an asymmetry against the reference group. */
-  private static final double MAX_SKEW_ODDS = 4;
-
-  /** A nearer group has fewer links of its own, so its odds are lower in proportion. */
+  /** A nearer group has fewer links of its own, so its odds of a skew are lower in proportion. */
   private static final double MAX_SKEW_ODDS_DISTANCE_NS = 250_000;
 
   /** The deviation of a near group's shared error, in median distances from the group's mean. */
   private static final double SHARED_ERROR_RATIO = 0.7;
+
+  /** A shared error is at most this many of its deviations. */
+  private static final double MAX_SHARED_ERROR_SCORE = 2;
 
   // For each class of hidden skew. A share of 0 would stay 0, and their sum must be below 1.
   private static final double INITIAL_HIDDEN_SKEW_SHARE = 0.2;
@@ -650,24 +653,37 @@ final class ErrorFitter {
         Numbers.square(computeMean(group, Gateway::getDelayNs, 0).valueNs - referenceDelayNs);
     double distanceShare = Math.min(1, Math.sqrt(skewVariance) / MAX_SKEW_ODDS_DISTANCE_NS);
     // The reference group's clocks have a mean error too, which the centres have absorbed.
-    Mean mean =
+    double sharedVariance = (1 - distanceShare) * computeSharedErrorVariance(group, own.valueNs);
+    var mean =
         new Mean(
-            own.valueNs - reference.valueNs,
-            own.variance
-                + reference.variance
-                + (1 - distanceShare) * computeSharedErrorVariance(group, own.valueNs));
+            own.valueNs - reference.valueNs, own.variance + reference.variance + sharedVariance);
     double gain = skewVariance / (skewVariance + mean.variance);
     double squaredScore = Numbers.square(mean.valueNs) / mean.variance;
-    double priorOdds = MAX_SKEW_ODDS * distanceShare;
+    double priorOdds = prior.maxSkewOdds * distanceShare;
     double evidenceAgainst =
         Math.exp(-gain * squaredScore / 2) * Math.sqrt(1 + skewVariance / mean.variance);
     double probability = priorOdds / (priorOdds + evidenceAgainst);
     double skewNs = gain * mean.valueNs;
-    var skew =
-        new Mean(
-            probability * skewNs,
-            probability * (gain * mean.variance + (1 - probability) * skewNs * skewNs));
+    double variance = probability * (gain * mean.variance + (1 - probability) * skewNs * skewNs);
+    // A distant group's path is likelier to be uneven than its clocks are to share an error.
+    double nearVariance = sharedVariance * Numbers.clamp(2 - 4 * distanceShare, 0, 1);
+    Mean skew =
+        prior.equals(GOOD_CLOCKS)
+            ? new Mean(
+                discountLead(probability * skewNs, nearVariance),
+                // An error that all members share must not shrink the differences between them.
+                variance * (1 - nearVariance / mean.variance))
+            : new Mean(probability * skewNs, variance);
     group.forEach(each -> each.skew = skew);
+  }
+
+  /**
+   * A negative skew leaves its group early. If the group's clocks are slow instead, they win races
+   * by their own error, so such a skew counts only beyond what their shared error can explain.
+   */
+  private static double discountLead(double skewNs, double sharedVariance) {
+    return Math.min(
+        Math.max(0, skewNs), skewNs + MAX_SHARED_ERROR_SCORE * Math.sqrt(sharedVariance));
   }
 
   /**

@@ -495,6 +495,7 @@ public final class GatewayClockEstimator {
   /**
    * An offset can cancel part of a skewed jitter's long tail, so that the stamps stay within a
    * report that the fully corrected times would leave. That part of the offset is not corrected.
+   * The market's {@link TailShift} makes it smaller for a slow clock, and delays an early tail.
    */
   private double keepTailsWithinReport(double estimateNs, double reportedNs) {
     double tailNs =
@@ -504,7 +505,13 @@ public final class GatewayClockEstimator {
     // No true report has a tail or an offset that exceeds these limits.
     double limitNs =
         Math.min(2 * Math.abs(estimateNs) - excessNs, 2 * reportedNs - Math.abs(estimateNs));
-    return Numbers.subtractMagnitude(estimateNs, Math.max(0, Math.min(excessNs, limitNs)));
+    double shiftNs = (double) worker.getFit().getTailShiftNs();
+    double keptNs = Math.min(excessNs, limitNs) + Math.copySign(shiftNs, estimateNs);
+    double keptErrorNs = Numbers.clampMagnitude(estimateNs, Math.max(0, keptNs));
+    double earlyTailNs = estimator.jitter.getEarlyTailNs();
+    double earlyExcessNs = earlyTailNs + marginNs + shiftNs - reportedNs - keptErrorNs;
+    double maxDelayNs = Math.min(shiftNs, TailShift.computeMaxDelayNs(earlyTailNs));
+    return estimateNs - keptErrorNs - Numbers.clamp(earlyExcessNs, 0, maxDelayNs);
   }
 
   /**

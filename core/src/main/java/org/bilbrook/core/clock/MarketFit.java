@@ -3,6 +3,7 @@ package org.bilbrook.core.clock;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.DirectBuffer;
@@ -25,6 +26,9 @@ public final class MarketFit {
   private static final byte VERSION = 5;
   private static final int HEADER_LENGTH = 34;
   private static final int ESTIMATE_LENGTH = 22;
+
+  /** No gateway has this id. Its estimate carries the {@link TailShift}, which 0.4.0 ignores. */
+  private static final int TAIL_SHIFT_ID = 0xffff;
 
   /**
    * A clock's error at the baseline {@code baselineId}.
@@ -63,12 +67,13 @@ public final class MarketFit {
       Collection<ClockSummary> summaries, long utcOffsetNs, Set<Integer> referenceIds) {
     MarketOffset offset = MarketOffset.electOffset(summaries, utcOffsetNs);
     long commonShiftNs = offset.findCommonShiftNs(summaries);
-    return new MarketFit(
-        offset,
-        utcOffsetNs,
-        commonShiftNs,
-        true,
-        ErrorFitter.estimateErrors(summaries, referenceIds, offset, commonShiftNs));
+    Map<Integer, Estimate> estimates =
+        new HashMap<>(ErrorFitter.estimateErrors(summaries, referenceIds, offset, commonShiftNs));
+    long tailShiftNs = TailShift.computeShiftNs(summaries);
+    if (tailShiftNs > 0) {
+      estimates.put(TAIL_SHIFT_ID, new Estimate(PathEvidence.NO_BASELINE, tailShiftNs, 0));
+    }
+    return new MarketFit(offset, utcOffsetNs, commonShiftNs, true, estimates);
   }
 
   /** Fits a market without reference gateways. */
@@ -123,6 +128,12 @@ public final class MarketFit {
   /** Returns the shift of most firms' clocks that the market offset has followed, or 0. */
   long getCommonShiftNs() {
     return commonShiftNs;
+  }
+
+  /** Returns the market's {@link TailShift}. */
+  long getTailShiftNs() {
+    Estimate estimate = findEstimate(TAIL_SHIFT_ID);
+    return estimate == null ? 0 : estimate.errorNs();
   }
 
   long getMarketUncertaintyNs() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +28,23 @@ class GroupSkewTest {
     market.runFor(6);
 
     assertEquals(computeMeanResidualUs(precise), computeMeanResidualUs(ordinary), 2.5);
+  }
+
+  /** The same probes would come from right clocks whose uplink is 44 us longer. */
+  @Test
+  void nearGroupOfSlowClocksGetsNoLead() {
+    List<SimulatedGateway> precise =
+        IntStream.range(0, 41)
+            .mapToObj(index -> market.addGateway(0, 0.1 * (index - 20), 15, 45))
+            .toList();
+    List<SimulatedGateway> slow =
+        IntStream.range(0, 41)
+            .mapToObj(index -> market.addGateway(0, -22 + 1.25 * (index - 20), 90, 80))
+            .toList();
+
+    market.runFor(6);
+
+    assertEquals(computeMeanResidualUs(precise), computeMeanResidualUs(slow), 2.5);
   }
 
   private static double computeMeanResidualUs(List<SimulatedGateway> gateways) {

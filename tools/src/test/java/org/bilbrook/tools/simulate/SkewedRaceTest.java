@@ -1,5 +1,6 @@
 package org.bilbrook.tools.simulate;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.bilbrook.tools.scenario.ScenarioParser;
@@ -12,7 +13,6 @@ class SkewedRaceTest {
   private static final String SCENARIO =
       """
       name = "skewed-races"
-      seed = 3
       warmup_s = 5
       duration_s = 3
       [load]
@@ -47,7 +47,7 @@ class SkewedRaceTest {
       delay_jitter_us = 8
       """;
 
-  private static final SimulationReport REPORT = runScenario();
+  private static final SimulationReport REPORT = runScenario(3);
 
   @Test
   void sharedErrorOfNearGroupIsPartlyCorrected() {
@@ -57,19 +57,36 @@ class SkewedRaceTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/skewed-clocks-win-races.md")
   void noClockWinsMuchMoreThanUnderTrueOffsets() {
-    RuleResult service = REPORT.getRule(ScenarioSimulation.SERVICE_RULE);
-    RuleResult reference = REPORT.getRule(ScenarioSimulation.REFERENCE_RULE);
+    assertFairWinRatios(REPORT);
+  }
+
+  @Test
+  void noPairIsInvertedBeyondItsReportedBounds() {
+    assertEquals(0, REPORT.model().reportedBoundInversionCount());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/skewed-clocks-win-races.md")
+  void clockWhoseTailFarExceedsItsReportWinsNoMoreThanUnderTrueOffsets() {
+    assertFairWinRatios(runScenario(15));
+  }
+
+  private static void assertFairWinRatios(SimulationReport report) {
+    RuleResult service = report.getRule(ScenarioSimulation.SERVICE_RULE);
+    RuleResult reference = report.getRule(ScenarioSimulation.REFERENCE_RULE);
 
     assertTrue(
         service.winRatios().max() <= 1.15 * reference.winRatios().max(),
         service + " against " + reference);
   }
 
-  private static SimulationReport runScenario() {
+  private static SimulationReport runScenario(long seed) {
     String text =
-        SCENARIO
+        "seed = "
+            + seed
+            + "\n"
+            + SCENARIO
             + CLOCK_GROUP.formatted("gaussian", "[-6, 6]", "[1, 3]", 45)
             + CLOCK_GROUP.formatted("skew_early", "[-15, 35]", "[10, 25]", 45)
             + CLOCK_GROUP.formatted("skew_late", "[-40, 10]", "[10, 25]", 80)

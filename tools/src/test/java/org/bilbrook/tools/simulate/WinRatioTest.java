@@ -15,15 +15,19 @@ class WinRatioTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/win-ratios-on-even-paths.md")
   void clockInDistantZoneWithFastClocksWinsItsShare() {
     assertFairWinRatios(9011);
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/win-ratios-on-even-paths.md")
   void clockInDistantZoneWithSlowClocksWinsItsShare() {
     assertFairWinRatios(42_021);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/win-ratios-on-even-paths.md")
+  void clockInDistantZoneWithLargeMeanErrorWinsItsShare() {
+    assertFairWinRatios(54_031);
   }
 
   private static void assertFairWinRatios(long seed) {
