@@ -13,3 +13,4 @@ Found in [the project's own benchmark runs](../../docs/reference/performance.md#
 With results, the p99 is now [no higher than without](../private-results.md#after-the-changes-of-050). Twice the peak rate without a fifth of each CPU still refuses 2 to 17%.
 
 **Test.** None. The limit is the CPU time of one thread, and virtual time does not pass while it computes.
+The [simulation's costs](../overload-simulation.md) for batches of 2,000 gateways did not show it either: near the capacity, the slowest outcome took 81 and 90 ms against 57 and 58, and nothing was refused.

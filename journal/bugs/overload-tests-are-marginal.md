@@ -15,12 +15,24 @@ Each was traced with a temporary log of the detector's state and the leader's pr
 | | An urgent announcement got a reply and a write for each frame of a backlog. One duty cycle took 210 ms, and the leader moved the gateways | One reply serves a read, also then |
 | Lost capacity | Shedding started after 0.6 to 0.7 s, and the floor of the admitted rate slowed the drain | The floor is removed, since [light senders have a rule of their own](stall-in-overload-refuses-light-senders.md). A gap after one stall, instead of two, ends the exemption if the leader was already behind |
 | | The leader resolved the queue in one burst, which doubled the measured rate, so the queue filled again | That rate rises no faster than the backlog's age. The queue's correction takes 200 ms instead of 300 |
+| | A leader that is behind works in long batches. One worker took such a gap for a stall, and started to shed 250 ms after the other | A gap that is shorter than the time for the excess is no stall |
 | Surge | The detector saw no excess in a gap between outcomes. In 60 ms a twentyfold surge queued 400 ms of work | Growth beyond twice the capacity and the allowance for a burst counts in a gap too |
 | Slow commits | The target's part for the commit delay followed the outcomes, which show a higher rate one such delay late. The leader idled at the start of a surge | In the first second of a surge, that part follows the leader's reading |
 
 ## Measured
 
-One of ten seeds still answers late after lost capacity, because [the leader looks silent](starved-leader-looks-silent.md).
+Every case but the 300 s of steal time ran in seven or eight seeds without the estimator's fix, before the rule for a gap within the queue's duration. The cases that this rule concerns then ran in ten seeds with both.
+
+| Slowest outcome, or goodput | Limit | Without the estimator's fix | With it |
+|---|---|---|---|
+| Half of the CPU time lost | 500 ms; 90% | 404 to 454 ms, and 538 once; at least 99% | 384 to 458 ms; at least 98% |
+| Three quarters of the capacity lost, from 2 s on | 500 ms | 362 to 399 ms, and 931 once | 359 to 426 ms, and 633 once |
+| Surges | 500 ms | 274 to 430 ms | |
+| Slow commits | 90% | At least 94% | |
+| Saturated link | 1,000 ms | 712 to 905 ms | |
+| Saturated ingress | No refusal or action | None | None |
+
+Both misses of the second row are seed 7, in which [the leader looks silent](starved-leader-looks-silent.md).
 
 ## What failed
 

@@ -31,6 +31,8 @@ On real processes, 2,000 orders a second ran beside 15 s of flood in 100,000 top
 
 **Open.** The last row misses the target of 300 ms. We did not trace it; the first use of the relay's spool and of the new code both fall in those seconds. On 4 CPUs that other jobs saturated, the longest wait was 2.3 s, and 311 ms before the flood.
 
+`SlowLeaderResultTest` is an expected failure. With a twentieth of a core for each replica, one publisher's flood raises the longest wait from 58 to 76 ms to about 460, in two seeds. That the real run had the same cause is not shown.
+
 **Cost.** After a pause, a publisher's window starts at 128 KiB instead of 2 MiB, and about doubles in each round trip.
 
 **Test.** `ResultFloodTest` has one to four publishers, at the trader's worker and at others, with payloads of 16 and 1,000 bytes. Virtual time does not pass while results are labelled, so it sets the duration of a batch to 25 ms.

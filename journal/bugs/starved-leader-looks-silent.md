@@ -1,10 +1,12 @@
 # Open: a leader with very little CPU time looks silent
 
-Found by a developer (a model) in the simulation, while [tracing the marginal tests](overload-tests-are-marginal.md). It has not been seen on real processes.
+Found by a developer (a model) in the simulation, while [tracing the marginal tests](overload-tests-are-marginal.md).
 
 **Symptom.** When the replicas lose three quarters of their capacity, outcomes should take at most 500 ms from 2 s later on. In one of ten seeds they took up to 1.4 s, for another second. Nothing was lost.
 
 **Cause.** The sequencer then has about a hundredth of a core. One duty cycle reads every full socket, and takes over 300 ms. The workers close their links for that silence, reconnect and resend their backlogs, and the leader asks their gateways to move.
+
+On real processes, a sequencer that shared its CPU with 36 busy loops on a crowded host answered after up to 1.9 s, with 72% of its best goodput. That one run was not traced.
 
 **Attempt.** A limit of 1 ms on the sequencer's poll removed the silence in six seeds. But the leader then read one source at a time and proposed half as often, and the slowest outcomes took 777 to 1,150 ms, against 543 to 835 ms in that build.
 

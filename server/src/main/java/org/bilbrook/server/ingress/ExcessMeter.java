@@ -96,7 +96,10 @@ final class ExcessMeter {
           surgeLength > 0 && excessLength + surgeLength > OverloadDetector.BURST_LENGTH;
       return (isShortage || isSurge) && !isInGrace(nowNs) ? (double) backlogLength : 0;
     }
-    boolean isStall = elapsedNs > rates.scaleDurationNs(MAX_PROGRESS_GAP_NS);
+    // A leader that is behind works in batches as long as its queue, so such a gap is no stall.
+    boolean isStall =
+        elapsedNs > rates.scaleDurationNs(MAX_PROGRESS_GAP_NS)
+            && elapsedNs * rates.getCapacityBytesPerNs() >= excessLength;
     if (elapsedNs > rates.scaleDurationNs(MIN_OUTAGE_NS)) {
       outageEndNs = nowNs;
     } else if (!isStall || stallCount > 0 || wasOverloaded) {
