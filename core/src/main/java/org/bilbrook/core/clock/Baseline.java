@@ -354,6 +354,12 @@ final class Baseline {
       routeDelayNs = excessNs;
       steadyBlockCount = 0;
     }
+    // Neither route is more uneven than its delay, so a larger change is a clock's or market
+    // time's.
+    if (Math.abs(routeOffsetNs) > 2 * delayNs + routeDelayNs + toleranceNs) {
+      routeOffsetNs = 0;
+      routeDelayNs = 0;
+    }
   }
 
   private void updateMeans(OffsetFilter filter, double symmetricOffsetNs, boolean isBaseSteady) {

@@ -11,8 +11,25 @@ class WidenedNodeBoundTest {
   private static final long LINK_BOUND_NS = 30_000;
 
   @Test
+  void widerBoundFlagsNoClock() {
+    widenBoundAfterJump(400_000, 6).forEach(each -> assertEquals(Double.NaN, each.firstFlagTimeS));
+  }
+
+  @Test
   @ExpectedFailure("journal/bugs/wider-node-bound-admits-false-shift.md")
-  void widerBoundAloneNeitherFlagsNorMovesGoodClocks() {
+  void widerBoundMovesNoClock() {
+    widenBoundAfterJump(400_000, 6).forEach(each -> assertEquals(0, each.maxResidualUs, 60));
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/wider-node-bound-admits-false-shift.md")
+  void widerBoundAfterCorrectionOfMillisecondsFlagsNoClock() {
+    widenBoundAfterJump(3_000_000, 60)
+        .forEach(each -> assertEquals(Double.NaN, each.firstFlagTimeS));
+  }
+
+  /** The node's clock jumps by {@code jumpNs}, which it corrects in {@code blockCount} blocks. */
+  private static List<SimulatedGateway> widenBoundAfterJump(long jumpNs, int blockCount) {
     var market = new SimulatedMarket(1, 2);
     for (int index = 0; index < 16; index++) {
       SimulatedGateway gateway = market.addGateway(index % 2, 0, 30, 40);
@@ -22,11 +39,11 @@ class WidenedNodeBoundTest {
     List<SimulatedGateway> gateways =
         market.gateways.stream().filter(each -> each.worker.workerId == 1).toList();
     market.runFor(6);
-    gateways.forEach(each -> each.nodeErrorNs = 400_000);
+    gateways.forEach(each -> each.nodeErrorNs = jumpNs);
     market.runFor(0.3);
-    for (int remainingBlockCount = 6; remainingBlockCount >= 0; remainingBlockCount--) {
+    for (int remainingBlockCount = blockCount; remainingBlockCount >= 0; remainingBlockCount--) {
       for (SimulatedGateway each : gateways) {
-        each.nodeErrorNs = 400_000L * remainingBlockCount / 6;
+        each.nodeErrorNs = jumpNs * remainingBlockCount / blockCount;
         each.nodeBoundNs = LINK_BOUND_NS + each.nodeErrorNs;
       }
       market.runFor(0.05);
@@ -36,10 +53,6 @@ class WidenedNodeBoundTest {
 
     gateways.forEach(each -> each.nodeBoundNs = 480_000);
     market.runFor(0.3);
-
-    for (SimulatedGateway each : gateways) {
-      assertEquals(Double.NaN, each.firstFlagTimeS);
-      assertEquals(0, each.maxResidualUs, 60);
-    }
+    return gateways;
   }
 }
