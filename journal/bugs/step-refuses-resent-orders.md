@@ -7,12 +7,12 @@ A clock with steps of 400 µs every 100 ms lost 3.0%. Clocks without steps had n
 
 **Cause.** `BoundHistory.recordStep` gave no bound to the orders that awaited an outcome at a step, whatever its size. A switch from datagrams to the stream and a handover resend such orders, and the ingress refused them.
 
-**Fix.** The resend reports the largest bound, plus the measured change of the clock's offset, plus 1 ms for the drift that this measurement discounts.
-The bracket of the current clock does not describe those stamps, so the ingress widens it by the report in a session's first frame, and after two steps between its probes. The bound therefore holds under a false report too.
+**Fix.** Within a session, the ingress has a probe from each side of a single step, as in any other frame. Such a resend therefore reports only the largest bound of its orders.
+The ingress also widens the bracket by the report in a session's first frame, and after two steps between its probes, since a backlog's report includes a large unsignalled step.
 
-**Cost.** Orders that are resent across a step have bounds that are about 1 ms wider.
+**Failed attempt.** The first fix reported the largest bound, plus the step, plus 1 ms, also in a new session. An independent model tester found two regressions on real processes.
+The wider report hid [a repair](strict-bounds-at-repair.md) in strict mode, which inverted 2,559 pairs. A clock without a report that was 3 ms fast got a false one, and was flagged.
 
-**Still refused,** because no reading describes the clock: an order between two steps without a reading, and a new session's backlog across a step if the clock has no report.
-The Python client, which has no datagrams and counts only steps of over 20 µs, still refuses a backlog across a step.
+**Still refused:** orders that are resent across two steps, and a new session's backlog across any step.
 
-**Test.** `ResendAfterStepTest`. Five of its six cases failed before.
+**Tests.** `ResendAfterStepTest`, and `BoundHistoryTest` for the regressions.

@@ -38,8 +38,8 @@ final class BoundHistory {
   private long currentMaxNs;
   private long previousMaxNs;
   private long previousEndSequence;
-  private boolean hasCurrentStep;
-  private boolean hasPreviousStep;
+  private int currentStepCount;
+  private int previousStepCount;
 
   /** Records a bound, which is negative if unknown. */
   void recordBound(long boundNs) {
@@ -62,9 +62,9 @@ final class BoundHistory {
     currentMaxOffsetNs = Math.max(currentMaxOffsetNs - driftNs, offsetNs - durationNs);
   }
 
-  /** Records a signalled step, after which even a small change of the offset counts. */
+  /** Records a signalled step. */
   void recordStep() {
-    hasCurrentStep = true;
+    currentStepCount = Math.min(2, currentStepCount + 1);
   }
 
   /** Forgets the bounds that only orders up to {@code confirmedSequence} were stamped under. */
@@ -72,8 +72,8 @@ final class BoundHistory {
     if (confirmedSequence >= previousEndSequence - 1) {
       previousMaxNs = currentMaxNs;
       currentMaxNs = 0;
-      hasPreviousStep = hasCurrentStep;
-      hasCurrentStep = false;
+      previousStepCount = currentStepCount;
+      currentStepCount = 0;
       previousMinOffsetNs = currentMinOffsetNs;
       previousMaxOffsetNs = currentMaxOffsetNs;
       currentMinOffsetNs = NO_OFFSET_NS;
@@ -85,7 +85,7 @@ final class BoundHistory {
   /**
    * Returns the largest bound, or {@link Probe#NO_BOUND} if one was unknown.
    *
-   * @param isNewSession whether the orders can be from an outage, in which no frame read the clock
+   * @param isNewSession whether the ingress has no probe from before the orders
    */
   long getMaxBoundNs(boolean isNewSession) {
     long maxNs = Math.max(currentMaxNs, previousMaxNs);
@@ -93,14 +93,12 @@ final class BoundHistory {
     long stepNs =
         Math.max(currentMaxOffsetNs, previousMaxOffsetNs)
             - Math.min(currentMinOffsetNs, previousMinOffsetNs);
-    if (hasCurrentStep || hasPreviousStep) {
-      // The drift can have reduced stepNs.
-      return isNewSession && maxNs == UNKNOWN_NS
-          ? ProbeSampler.UNOBSERVED_BOUND_NS
-          : Math.min(
-              knownMaxNs + Math.max(0, stepNs) + MIN_STEP_NS, ProbeSampler.UNOBSERVED_BOUND_NS);
+    int stepCount = currentStepCount + previousStepCount;
+    if (stepCount > (isNewSession ? 0 : 1)) {
+      return ProbeSampler.UNOBSERVED_BOUND_NS;
     }
-    if (stepNs > MIN_STEP_NS && stepNs / 2 > knownMaxNs) {
+    // The session's ingress has a probe from each side of a single step, as in any other frame.
+    if (stepCount == 0 && stepNs > MIN_STEP_NS && stepNs / 2 > knownMaxNs) {
       return Math.min(knownMaxNs + stepNs, ProbeSampler.UNOBSERVED_BOUND_NS);
     }
     return maxNs == UNKNOWN_NS ? Probe.NO_BOUND : maxNs;

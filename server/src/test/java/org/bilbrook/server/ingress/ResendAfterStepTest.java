@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +42,7 @@ class ResendAfterStepTest {
    */
   @ParameterizedTest
   @ValueSource(longs = {20_000, ClockSource.NO_BOUND})
-  void boundOfResentOrdersCoversReversedStep(long reportedBoundNs) {
+  void noResentOrderLeavesItsBoundAfterReversedStep(long reportedBoundNs) {
     fixture.simulation.setDelay("gateway0", "ingress0", 1_500_000, 0);
     fixture.startTrading(10, 2000);
     SimulatedGateway gateway = fixture.gateways.getFirst();
@@ -67,31 +66,12 @@ class ResendAfterStepTest {
     fixture.runMilliseconds(200);
     fixture.drainAndVerify();
 
-    assertEquals(Map.of(), gateway.refusals);
     for (Committed order : fixture.leader.readFeed()) {
       if (order.gatewayId() == 0 && trueTimesNs.containsKey(order.tag())) {
         long errorNs = order.correctedTimeNs() - trueTimesNs.get(order.tag());
         assertTrue(Math.abs(errorNs) <= order.declaredBoundNs(), order + ", errorNs " + errorNs);
       }
     }
-  }
-
-  @Test
-  void handoverAfterSmallStepRefusesNoOrder() {
-    var handoverFixture = new OrderEntryFixture(2);
-    handoverFixture.startTrading(2, 1000);
-    handoverFixture.runMilliseconds(3500);
-    SimulatedGateway gateway = handoverFixture.gateways.getFirst();
-
-    handoverFixture.workerNetworks[0].setPaused(true);
-    handoverFixture.runMilliseconds(20);
-    gateway.clockErrorNs += 5_000;
-    gateway.stepCount++;
-    handoverFixture.runUntil(() -> gateway.client.getIngressName().equals("ingress1"));
-    handoverFixture.runMilliseconds(200);
-    handoverFixture.drainAndVerify();
-
-    assertEquals(Map.of(), gateway.refusals);
   }
 
   private void setDatagramsLost(boolean isLost) {
