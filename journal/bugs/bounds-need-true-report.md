@@ -1,6 +1,6 @@
 # A declared bound needed a true report around an unverified jump
 
-Fixed. Found by an independent model that listed the promises: the guarantee asks only for honest stamps, and two other pages asked for more.
+Partly fixed. Found by an independent model that listed the promises: the guarantee asks only for honest stamps, and two other pages asked for more.
 
 **Symptom.** An ingress's clock jumped by 1.8 ms, and an honest order was 1.8 ms from its true time with a declared bound of 0.1 to 0.2 ms. Its clock had no true report.
 
@@ -20,4 +20,4 @@ The bound takes a clock's jitter from its probes. A stamp that is x later than t
 An honest order may wait without limit, so no finite bound covers every x. A bound that reached back to the previous frame would cover orders that do not wait, but at 1 to 10 ms instead of 0.1 to 0.2 ms for every clock, since any report can be false.
 That was not built. The case is [a limit](../../docs/concepts/limits.md#a-stamp-that-no-probe-describes), and the guarantee now states the condition.
 
-**Tests.** `UnverifiedJumpTest`, of which five cases failed before. `ClockLimitTest.stampThatIsNoisierThanProbesLeavesBoundByAtMostItsDeviation` tests the limit.
+**Tests.** `UnverifiedJumpTest`, of which five cases failed before. `ClockLimitTest.stampThatIsNoisierThanProbesLeavesBoundByAtMostItsDeviation` tests the limit, and `stampThatIsNoisierThanProbesStaysWithinBound` is an expected failure.

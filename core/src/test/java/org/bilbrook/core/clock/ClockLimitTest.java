@@ -227,13 +227,25 @@ class ClockLimitTest {
   /** The probes and the order's arrival are those of an exact stamp of an order that waits less. */
   @Test
   void stampThatIsNoisierThanProbesLeavesBoundByAtMostItsDeviation() {
-    runWarmUp();
-    gateway.backdatingUs = timeS -> gateway.random.nextInt(100) == 0 ? 1_500 : 0;
-    market.runFor(4);
+    runWithNoisyStamps();
 
     assertTrue(gateway.violationCount > 0);
     assertTrue(
         gateway.maxIntervalStartNs <= 1_500_000, "start " + gateway.maxIntervalStartNs + " ns");
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/bounds-need-true-report.md")
+  void stampThatIsNoisierThanProbesStaysWithinBound() {
+    runWithNoisyStamps();
+
+    assertEquals(0, gateway.violationCount);
+  }
+
+  private void runWithNoisyStamps() {
+    runWarmUp();
+    gateway.backdatingUs = timeS -> gateway.random.nextInt(100) == 0 ? 1_500 : 0;
+    market.runFor(4);
   }
 
   private void runWarmUp() {

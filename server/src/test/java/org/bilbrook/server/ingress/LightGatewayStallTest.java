@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import java.util.Map;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,17 @@ class LightGatewayStallTest {
 
     assertEquals(Map.of(lateOrder, RefusalReason.WINDOW_CLOSED), gateway.refusals);
     assertEquals(1, fixture.countRefusals());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/lone-light-gateway-stall.md")
+  void refusesNothingInStallOfLoneGatewayWithinMaxWindow() {
+    SimulatedGateway gateway = fixture.gateways.getLast();
+    gateway.submitOrder(0);
+    stallGateways(List.of(gateway), 4);
+    fixture.drainAndVerify();
+
+    assertEquals(0, fixture.countRefusals());
   }
 
   private void stallGateways(List<SimulatedGateway> gateways, int durationMs) {

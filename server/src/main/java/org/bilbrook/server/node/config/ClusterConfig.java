@@ -156,6 +156,13 @@ public final class ClusterConfig {
     }
   }
 
+  /** Returns {@code release.edge_forwarding}, on which the members' roles in the tree depend. */
+  public boolean hasEdgeForwarding() {
+    synchronized (root) {
+      return root.getTable("release").getBoolean("edge_forwarding", false);
+    }
+  }
+
   /** Returns whether the file sets {@code key}, written {@code table.key}, and accepts that key. */
   public boolean hasSetting(String key) {
     synchronized (root) {

@@ -6,7 +6,6 @@ import java.util.Set;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
-import org.bilbrook.server.node.release.ReleaseSettings;
 
 /**
  * An operator's changes to the members. Each returns its argument if that already has the change,
@@ -108,9 +107,7 @@ public record MemberChanges(ClusterConfig file) {
           node.name() + " was removed, and its old certificate may still exist; use a new name");
     }
     // A forwarding edge gets children once it reports, as after a failure.
-    boolean isForwarding =
-        node.role() == NodeRole.RELAY
-            && file.getSettings(ReleaseSettings.DEFAULTS).edgeForwarding();
+    boolean isForwarding = node.role() == NodeRole.RELAY && file.hasEdgeForwarding();
     int childLimit = isForwarding ? Member.FAILED : Member.UNLIMITED;
     return topology
         .addMembers(List.of(node))
