@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.CachedNanoClock;
+import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.Endpoint;
 import org.bilbrook.client.clock.ClockSource;
@@ -29,6 +30,7 @@ import org.bilbrook.server.node.admin.FirmRole;
 import org.bilbrook.server.node.time.HostMarketClock;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.WarmUpLog;
+import org.bilbrook.transport.ForwardingNetwork;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
 import org.bilbrook.transport.Security;
@@ -128,11 +130,19 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
             startWorker(network, 2, leaderAddress));
     runCycles(START_CYCLE_COUNT);
     List<Endpoint> endpoints = workers.stream().map(IngressWarmUp::createEndpoint).toList();
+    var gatewayNetwork =
+        new ForwardingNetwork(network) {
+          /** The host's raw clock would contradict the virtual time of every probe. */
+          @Override
+          public NanoClock getUnslewedClock() {
+            return clock;
+          }
+        };
     for (int gatewayId = 0; gatewayId < GATEWAY_COUNT; gatewayId++) {
       GatewaySettings settings =
           GatewaySettings.create(FIRM_NAME, token, gatewayId, endpoints, _ -> clientSecurity);
       gateways.add(
-          new EmbeddedGatewayClient(settings.withClockSource(this), network, this, random));
+          new EmbeddedGatewayClient(settings.withClockSource(this), gatewayNetwork, this, random));
     }
     agents.addAll(gateways);
     runCycles(TRADING_CYCLE_COUNT);
