@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +28,9 @@ final class CredentialsFiles {
     List<Credentials> issueTokens(CredentialsStager stager) throws IOException;
   }
 
+  /** A concurrent or repeated command must not replace a file that has a committed token. */
+  private final String commandId = HexFormat.of().toHexDigits(new SecureRandom().nextInt());
+
   private final Function<String, Path> fileLookup;
   private final Map<String, String> pendingTextsByFirm = new HashMap<>();
 
@@ -44,8 +49,8 @@ final class CredentialsFiles {
         throw e;
       }
       throw new IOException(
-          "%s; if the change was committed, the files NAME.credentials%s have its tokens"
-              .formatted(e.getMessage(), PENDING_SUFFIX),
+          "%s; if the change was committed, the files NAME.credentials.%s%s have its tokens"
+              .formatted(e.getMessage(), commandId, PENDING_SUFFIX),
           e);
     }
   }
@@ -80,6 +85,6 @@ final class CredentialsFiles {
   }
 
   private Path getPendingFile(String firmName) {
-    return Path.of(fileLookup.apply(firmName) + PENDING_SUFFIX);
+    return Path.of(fileLookup.apply(firmName) + "." + commandId + PENDING_SUFFIX);
   }
 }
