@@ -7,8 +7,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
+import org.agrona.collections.LongArrayList;
 import org.bilbrook.log.storage.FileDisk;
 
 /**
@@ -23,7 +23,8 @@ public final class DeliveryCrashMarker {
 
   /**
    * Returns for each crash the batches between the recorded keys before and after it. A gap ends at
-   * {@link Long#MAX_VALUE} if no later key is recorded, or a restore has lowered its number.
+   * {@link Long#MAX_VALUE} if no later key is recorded, or a restore has lowered its number; a
+   * second gap then starts at batch 1.
    */
   public static List<DeliveryGap> listPossibleGaps(Path directory) throws IOException {
     List<Path> segments = DeliveryRecordReader.listSegments(directory);
@@ -32,16 +33,21 @@ public final class DeliveryCrashMarker {
       int count =
           (int)
               segments.stream().filter(it -> DeliveryRecordReader.getNumber(it) <= number).count();
-      LongSummaryStatistics before = findKeyBatches(segments.subList(0, count).reversed());
-      LongSummaryStatistics after = findKeyBatches(segments.subList(count, segments.size()));
-      long firstNumber = before.getCount() == 0 ? 1 : before.getMax() + 1;
-      boolean hasEnd = after.getCount() > 0 && after.getMin() >= firstNumber;
-      var gap = new DeliveryGap(firstNumber, hasEnd ? after.getMin() - 1 : Long.MAX_VALUE);
-      if (gap.firstBatchNumber() <= gap.lastBatchNumber() && !gaps.contains(gap)) {
-        gaps.add(gap);
+      LongArrayList before = findKeyBatches(segments.subList(0, count).reversed());
+      LongArrayList after = findKeyBatches(segments.subList(count, segments.size()));
+      long firstNumber = before.isEmpty() ? 1 : before.getLong(before.size() - 1) + 1;
+      long lastNumber = after.isEmpty() ? Long.MAX_VALUE : after.getLong(0) - 1;
+      if (lastNumber >= firstNumber - 1) {
+        gaps.add(new DeliveryGap(firstNumber, lastNumber));
+      } else {
+        gaps.add(new DeliveryGap(firstNumber, Long.MAX_VALUE));
+        gaps.add(new DeliveryGap(1, lastNumber));
       }
     }
-    return gaps;
+    return gaps.stream()
+        .filter(it -> it.firstBatchNumber() <= it.lastBatchNumber())
+        .distinct()
+        .toList();
   }
 
   /** Records a crash of the previous process, if any, and the start of this one. */
@@ -85,16 +91,19 @@ public final class DeliveryCrashMarker {
     }
   }
 
-  /** Returns the batch numbers of the first of {@code segments} that records a key. */
-  private static LongSummaryStatistics findKeyBatches(List<Path> segments) throws IOException {
-    var batchNumbers = new LongSummaryStatistics();
-    for (int index = 0; index < segments.size() && batchNumbers.getCount() == 0; index++) {
+  /** Returns the first and the last key's batch in the first of {@code segments} that has any. */
+  private static LongArrayList findKeyBatches(List<Path> segments) throws IOException {
+    var batchNumbers = new LongArrayList();
+    for (int index = 0; index < segments.size() && batchNumbers.isEmpty(); index++) {
       DeliveryRecordReader.readSegmentEvents(
           segments.get(index),
           event -> {
             if (event.kind() == DeliveryRecordReader.Kind.ON_TIME
                 || event.kind() == DeliveryRecordReader.Kind.LATE) {
-              batchNumbers.accept(event.firstBatchNumber());
+              if (batchNumbers.size() == 2) {
+                batchNumbers.removeAt(1);
+              }
+              batchNumbers.addLong(event.firstBatchNumber());
             }
           });
     }

@@ -287,19 +287,33 @@ class DeliveryRecordTest {
     startWriterWithKey(15).onClose();
 
     assertEquals(
-        List.of(new DeliveryGap(21, Long.MAX_VALUE)),
+        List.of(new DeliveryGap(21, Long.MAX_VALUE), new DeliveryGap(1, 14)),
         DeliveryCrashMarker.listPossibleGaps(directory));
     crashed.onClose();
   }
 
-  private DeliveryRecordWriter startWriterWithKey(long batchNumber) {
+  @Test
+  void namesBatchesAroundCrashOfRelayThatRanThroughRecovery() throws IOException {
+    DeliveryRecordWriter crashed = startWriterWithKey(900, 20);
+    crashed.doWork();
+
+    startWriterWithKey(1000).onClose();
+
+    assertEquals(
+        List.of(new DeliveryGap(21, 999)), DeliveryCrashMarker.listPossibleGaps(directory));
+    crashed.onClose();
+  }
+
+  private DeliveryRecordWriter startWriterWithKey(long... batchNumbers) {
     var recorder = new DeliveryRecorder();
     var writer =
         new DeliveryRecordWriter(directory, 1 << 30, List.of(recorder), () -> registry, () -> 0);
     writer.onStart();
-    recorder.startBatch(batchNumber, 1);
-    recorder.addDelivery(7, 0, 0, false);
-    recorder.finishBatch();
+    for (long batchNumber : batchNumbers) {
+      recorder.startBatch(batchNumber, 1);
+      recorder.addDelivery(7, 0, 0, false);
+      recorder.finishBatch();
+    }
     return writer;
   }
 
