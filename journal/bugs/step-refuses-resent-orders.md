@@ -1,6 +1,6 @@
 # A small signalled step got resent orders refused
 
-Fixed. Found by an independent model tester, on real processes of an overloaded host. 0.4.0 has it too.
+Partly fixed. Found by an independent model tester, on real processes of an overloaded host. 0.4.0 has it too.
 
 **Symptom.** A clock with a true report of 20 µs signals a step of 5 µs every 200 ms. In one run of 20 s, 2.1% of its orders were refused as `CLOCK_OUT_OF_RANGE`, and 0.3% in one of 0.4.0.
 A clock with steps of 400 µs every 100 ms lost 3.0%. Clocks without steps had no such refusal, and neither had any clock in a run without datagrams.
@@ -15,4 +15,4 @@ The wider report hid [a repair](strict-bounds-at-repair.md) in strict mode, whic
 
 **Still refused:** orders that are resent across two steps, and a new session's backlog across any step.
 
-**Tests.** `ResendAfterStepTest`, and `BoundHistoryTest` for the regressions.
+**Tests.** `ResendAfterStepTest`, and `BoundHistoryTest` for the regressions. `handoverAfterSmallStepRefusesNoOrder` is an expected failure.

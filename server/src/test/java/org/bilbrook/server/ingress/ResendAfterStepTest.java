@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +74,25 @@ class ResendAfterStepTest {
         assertTrue(Math.abs(errorNs) <= order.declaredBoundNs(), order + ", errorNs " + errorNs);
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/step-refuses-resent-orders.md")
+  void handoverAfterSmallStepRefusesNoOrder() {
+    var handoverFixture = new OrderEntryFixture(2);
+    handoverFixture.startTrading(2, 1000);
+    handoverFixture.runMilliseconds(3500);
+    SimulatedGateway gateway = handoverFixture.gateways.getFirst();
+
+    handoverFixture.workerNetworks[0].setPaused(true);
+    handoverFixture.runMilliseconds(20);
+    gateway.clockErrorNs += 5_000;
+    gateway.stepCount++;
+    handoverFixture.runUntil(() -> gateway.client.getIngressName().equals("ingress1"));
+    handoverFixture.runMilliseconds(200);
+    handoverFixture.drainAndVerify();
+
+    assertEquals(Map.of(), gateway.refusals);
   }
 
   private void setDatagramsLost(boolean isLost) {
