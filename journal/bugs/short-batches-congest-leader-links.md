@@ -12,10 +12,18 @@ Two guesses were wrong. The seed also fails with the earlier estimate of the edg
 **A first fix, removed.** Commit dd7a0834 waited with the next batch while every root relay had a full stripe socket. That passed the simulation, whose buffers were small. A model tester then limited the stripe ports of real processes to 70% of their traffic for 24 s.
 The kernel's send queues grew to 195 to 434 kB, batches were combined in only 10 of 398 samples, and 99 to 100% of the deliveries were late.
 
-**Fix.** While batches average under 4 KiB, the batch interval is at least half of the delay that the edges report for ciphertexts. A queue thus lengthens the interval until the link carries the batches, whatever buffer holds it.
-In one run of the tester's script, the send queues stayed under 18 kB. That host was busy: 64 to 77% of the deliveries were late, against 25 and 44% without the limit.
+**Fix.** While batches average under 4 KiB, the batch interval is at least the delay that the edges report for ciphertexts. A queue thus lengthens the interval until the link carries the batches, whatever buffer holds it.
 
-**Cost.** In a quiet market whose edges are d away, an order waits up to d/2 for its batch. Links that cannot carry the orders themselves are not helped.
-With 500 kB/s instead of the test's 700, two of ten simulated periods had no timely delivery; before, all ten had none.
+Half of the delay, which we tried first, leaves a standing queue whose length oscillates. It passed the test only until another change moved the simulation's timing. Of 30 periods of 150 ms, these had no timely delivery:
+
+| Interval, as a share of the delay | 550 kB/s | 650 | 700 | 750 |
+|---|---|---|---|---|
+| A half | 6 | 1 | 2 | 2 |
+| Two thirds | 5 | 0 | 0 | 0 |
+| All | 0 | 0 | 0 | 0 |
+
+In one run of the tester's script, with half of the delay, the send queues stayed under 18 kB. That host was busy: 64 to 77% of the deliveries were late, against 25 and 44% without the limit.
+
+**Cost.** In a quiet market whose edges are d away, an order waits up to d for its batch. Links that cannot carry the orders themselves are not helped.
 
 **Test.** Both cases of `CongestedLeaderLinksTest` failed first. `deliversOnTimeBeforeSocketBuffersAreFull` also fails with the first fix.

@@ -21,9 +21,6 @@ final class ReleaseSchedule {
   /** From this batch length on, fewer batches would save under a tenth of a link's bytes. */
   private static final int MAX_COALESCED_LENGTH = 4096;
 
-  /** The number of such short batches that may be on their way to the edges. */
-  private static final int MAX_IN_FLIGHT_COUNT = 2;
-
   private final ReleaseSettings settings;
   private TreeTiming timing = TreeTiming.EMPTY;
   private long earliestReleaseTimeNs;
@@ -106,10 +103,11 @@ final class ReleaseSchedule {
 
   /**
    * Short batches are mostly headers, so fewer of them relieve a link on which the stripes queue.
-   * The edges' delay shows such a queue long before the kernel's socket buffer is full.
+   * The edges' delay shows such a queue long before the kernel's socket buffer is full, and with
+   * one batch for each delay no queue stands.
    */
   private long computeLinkIntervalNs() {
-    return meanBatchLength < MAX_COALESCED_LENGTH ? timing.dataDelayNs() / MAX_IN_FLIGHT_COUNT : 0;
+    return meanBatchLength < MAX_COALESCED_LENGTH ? timing.dataDelayNs() : 0;
   }
 
   private long computeRoundCostNs(double batchLength) {
