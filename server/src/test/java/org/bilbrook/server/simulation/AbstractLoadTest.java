@@ -53,11 +53,17 @@ abstract class AbstractLoadTest {
 
   @AfterEach
   void checkPromises() {
-    cluster.gateways.forEach(GatewayHost::stopSubmitting);
-    run.runForMs(500);
-    cluster.checker.verifyHistory();
-    assertEquals(List.of(), run.simulation.getHandlerErrors());
-    assertEquals(List.of(), cluster.checker.getViolations());
+    try {
+      cluster.gateways.forEach(GatewayHost::stopSubmitting);
+      run.runForMs(500);
+      cluster.checker.verifyHistory();
+      assertEquals(List.of(), run.simulation.getHandlerErrors());
+      assertEquals(List.of(), cluster.checker.getViolations());
+    } finally {
+      // An instance outlives its test, and the heap has no room for two runs.
+      run = null;
+      cluster = null;
+    }
   }
 
   /** The replicas can then commit about 300,000 to 400,000 orders a second. */
