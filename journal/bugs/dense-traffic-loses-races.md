@@ -31,4 +31,6 @@ and placed exact stamps over 600 µs early.
 
 On the overloaded host the script ran in short slices, and raced only well inside them. We infer that those slices counted as bursts, whose further orders [are later](../../docs/concepts/fairness.md#bursts); the estimated rate was not recorded.
 
+In one of three runs of a third model tester, also on a busy host, the clock was 5 to 10 µs early after its jitter had ended, and won 50 to 90%. That was not traced.
+
 **Test.** `BurstRaceTest`: `gatewayWithVeryDenseTrafficWinsItsShare`, `gatewayWithOnOffTrafficWinsItsShare` and `exactStampsGainNothingUnderModelOfNoisyClock`.

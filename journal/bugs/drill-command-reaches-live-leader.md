@@ -1,6 +1,6 @@
 # A drill's command reached the live leader
 
-Fixed. Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
+Partly fixed. Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
 
 **Symptom.** The drill's cluster file still had the address of the live leader, and that replica's copy was not started. The drill's `status` showed the live nodes, and its `halt` halted the live market.
 
@@ -22,6 +22,8 @@ Now a command uses a node's view or leadership only if the file is recognized. E
 | **Also accept the addresses in a member's own file** | A refusal means that the member has a newer file, which the operator can copy |
 
 **Cost.** A file in which most replicas' addresses are outdated is refused once the remaining nodes have started with newer files. The error says to update it.
+
+**Open.** A third model tester saw `halt`, `firm revoke` and `member remove` refused. But `status` still named the live leader, and `log scrub` started on the live replica, because both address the file's nodes without a leader. No test shows that.
 
 **Limit.** A drill on the former hosts whose replicas are all stopped can have exactly the file of a live node. Its commands then reach the live cluster, as those with that node's file must.
 

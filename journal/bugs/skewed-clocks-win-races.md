@@ -1,6 +1,6 @@
 # Skewed clocks win too many large races
 
-**Open** for a tail that far exceeds its report, which is [a limit in principle](../../docs/concepts/limits.md#a-slow-clock-or-its-late-tail). Found by an independent model tester, with `bilbrook simulate`.
+**Open** for a tail that far exceeds its report, which is [a trade-off](../../docs/concepts/fairness.md#a-slow-clock-or-its-late-tail). A model reviewer rejected it as a limit in principle, since only strict mode promises the order of the reports. Found by an independent model tester, with `bilbrook simulate`.
 
 **Symptom.** In eight-way races of 300 honest clocks with four shapes of jitter, at three distances on even paths, firms won 0.12 to 4.1 times their share. With true offsets it was 0.31 to 2.4.
 
