@@ -8,6 +8,7 @@ Partly fixed. Found by an independent model that listed the promises: the guaran
 |---|---|---|
 | The gateway logs on between the jump and the next time probe's answer | [The allowance for a jump](ingress-jump-breaks-declared-bounds.md) needs a bracket from before it | Until a session has a verified probe, the allowance is its maximum of 4 × `max_window` |
 | No time probe was answered for 3 s | The node then counts as having no remote peer, which ended the allowance | It ends only if a majority of the replicas shares the node's clock |
+| The probes return after a loss of over 2 s. A model tester showed this on real processes after the two fixes above: 32 orders were 1.8 ms early with bounds of 0.5 ms | A reconnected link learns the jumped offset and verifies the time at once. The node's bound covers the jump only from its next update with a reference: up to 10 ms later, or never while only other links are back | The verified time that ends the allowance stands still until that update |
 
 **The same mistake elsewhere.** A time that was recorded without a remote peer could never be verified once one appeared. The allowance then grew with the gateway's drift for the rest of the session,
 and the orders of a clock that was out of range at that moment got no outcome. `ClockRangeCheck.computeMinVerifiedTimeNs` now serves both.
@@ -20,4 +21,4 @@ The bound takes a clock's jitter from its probes. A stamp that is x later than t
 An honest order may wait without limit, so no finite bound covers every x. A bound that reached back to the previous frame would cover orders that do not wait, but at 1 to 10 ms instead of 0.1 to 0.2 ms for every clock, since any report can be false.
 That was not built. The case is [a limit](../../docs/concepts/limits.md#a-stamp-that-no-probe-describes), and the guarantee now states the condition.
 
-**Tests.** `UnverifiedJumpTest`, of which five cases failed before. `ClockLimitTest.stampThatIsNoisierThanProbesLeavesBoundByAtMostItsDeviation` tests the limit, and `stampThatIsNoisierThanProbesStaysWithinBound` is an expected failure.
+**Tests.** `UnverifiedJumpTest`, of which five cases failed before, and `LostMarketTimeTest.jumpStaysUnverifiedUntilNodeBoundCoversIt`, of which all four did. `ClockLimitTest.stampThatIsNoisierThanProbesLeavesBoundByAtMostItsDeviation` tests the limit, and `stampThatIsNoisierThanProbesStaysWithinBound` is an expected failure.

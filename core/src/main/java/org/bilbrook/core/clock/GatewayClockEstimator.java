@@ -60,8 +60,8 @@ public final class GatewayClockEstimator {
   private double errorNs;
   private long jumpBlockNumber = -MIN_JUMP_INTERVAL_BLOCK_COUNT;
 
-  /** The verified time from which the last jump cannot be this node's. */
-  private long minVerifiedTimeNs = Long.MIN_VALUE;
+  /** Pending while the last jump can be this node's. */
+  private final JumpVerification jumpVerification = new JumpVerification();
 
   // The offsets that the clock can have had when the first order of the next frame was stamped.
   private double earlierMinOffsetNs = Double.POSITIVE_INFINITY;
@@ -138,11 +138,12 @@ public final class GatewayClockEstimator {
     boolean isFirstProbe = estimator.getProbeCount() == 1;
     if (estimator.hasJumped() && blockNumber - jumpBlockNumber >= MIN_JUMP_INTERVAL_BLOCK_COUNT) {
       jumpBlockNumber = blockNumber;
-      minVerifiedTimeNs = WorkerClocks.computeMinVerifiedTimeNs(nowNs, worker.getVerifiedTimeNs());
+      jumpVerification.startWaiting(worker.recordJump(nowNs), worker.getVerifiedTimeNs());
     }
-    boolean isMarketTimeSuspect =
-        blockNumber - jumpBlockNumber < JUMP_HOLD_BLOCK_COUNT
-            || worker.getVerifiedTimeNs() < minVerifiedTimeNs;
+    jumpVerification.recordVerifiedTime(worker.getVerifiedTimeNs(), nowNs);
+    boolean isJumpUnverified =
+        blockNumber - jumpBlockNumber < JUMP_HOLD_BLOCK_COUNT || jumpVerification.isPending();
+    boolean isMarketTimeSuspect = isJumpUnverified || !estimator.isLogonVerified();
     degradation.addProbe(estimator, nowNs, worker.getFit().isFitted() && !isMarketTimeSuspect);
     backdating.closeDueInterval(nowNs);
     status = classifyClock(probe, marketBoundNs);
@@ -170,7 +171,7 @@ public final class GatewayClockEstimator {
     double heldBoundNs = boundNs + Math.abs((double) correctionNs - (double) previousCorrectionNs);
     boundNs =
         Math.max(
-            isMarketTimeSuspect ? (long) Math.min(heldBoundNs, (double) MAX_BOUND_NS) : 0,
+            isJumpUnverified ? (long) Math.min(heldBoundNs, (double) MAX_BOUND_NS) : 0,
             updateBoundNs());
 
     wasCaughtUp = !isFirstProbe && !isBacklogged;

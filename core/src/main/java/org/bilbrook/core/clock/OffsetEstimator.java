@@ -50,6 +50,7 @@ final class OffsetEstimator {
   private final ConfirmedError confirmedError = new ConfirmedError();
   private final CausalBracket bracket = new CausalBracket(CausalBracket.MAX_RATE_ERROR);
   private final CausalBracket slewProofBracket = new CausalBracket(CausalBracket.MAX_SLEW_RATE);
+  private final JumpVerification logonVerification = new JumpVerification();
   private final int gatewayId;
   private final WorkerClocks worker;
 
@@ -145,11 +146,14 @@ final class OffsetEstimator {
     double previousKnownNs = steps.getSumNs() - (double) fit.getCommonShiftNs();
     if (probeCount++ == 0) {
       baselineId = receiveTimeNs;
+      logonVerification.startWaiting(
+          worker.computeLogonVerifiedTimeNs(receiveTimeNs), worker.getVerifiedTimeNs());
       originNs = probe.getReadingNs() - baseNs;
       firstDifferenceNs = probe.getReadingNs() - probe.getMonotonicNs();
     } else {
       advanceTime(probe, baseNs, receiveTimeNs);
     }
+    logonVerification.recordVerifiedTime(worker.getVerifiedTimeNs(), receiveTimeNs);
     previousBaseNs = baseNs;
     previousReadingNs = probe.getReadingNs();
     addTransits(probe, baseNs + originNs, receiveTimeNs);
@@ -159,6 +163,10 @@ final class OffsetEstimator {
     }
     applyFit();
     confirmedError.addChange(steps.getSumNs() - (double) fit.getCommonShiftNs() - previousKnownNs);
+    if (probeCount == 1) {
+      // Until a bracket is usable, the error that the session has inherited stands.
+      confirmedError.updateError(getErrorNs(), 0);
+    }
 
     // No clock is exact, so a bound of zero says as little as no bound.
     long reportedNs = probe.getReportedBoundNs();
@@ -224,6 +232,8 @@ final class OffsetEstimator {
         settledCommonErrorNs = getCommonErrorNs();
       }
       hasEarlyDrift |= baseline.isForming() && Math.abs(estimateSlewNs()) > MIN_JUMP_NS;
+    }
+    if (fit.isFitted() && isLogonVerified()) {
       inheritedShiftNs =
           inherited.inferShiftNs(
               baseline.getOffsetNs() - absorbedShiftNs + settledCommonErrorNs,
@@ -244,6 +254,11 @@ final class OffsetEstimator {
    */
   boolean hasJumped() {
     return hasJumped;
+  }
+
+  /** Returns false while there is a sign that market time has jumped before the first probe. */
+  boolean isLogonVerified() {
+    return !logonVerification.isPending();
   }
 
   /** Returns whether the offset from market time can refute a report. */
@@ -350,7 +365,7 @@ final class OffsetEstimator {
 
   /** Returns what the next session inherits. */
   KnownError createKnownError() {
-    if (!isSettled() || !fit.isFitted()) {
+    if (!isSettled() || !fit.isFitted() || !isLogonVerified()) {
       return inherited;
     }
     return baseline.getSuspectedQueueNs() > 0 || isInheritedFaultKept()

@@ -15,6 +15,9 @@ public final class WorkerClocks {
   /** Market time can slew away from a fit that is older than this. */
   private static final long MAX_FIT_AGE_NS = 3_000_000_000L;
 
+  /** Time probes that are unanswered for longer than this are overdue. */
+  private static final long MAX_VERIFICATION_AGE_NS = 100_000_000;
+
   /** A smaller movement of market time since a fit is within the fit's own uncertainty. */
   private static final long MAX_STALE_FIT_ERROR_NS = 20_000;
 
@@ -40,6 +43,9 @@ public final class WorkerClocks {
   private boolean isFitOverdue;
   private long utcOffsetNs;
   private long verifiedTimeNs = Long.MAX_VALUE;
+
+  /** The verified time from which no session's jump can be this node's. */
+  private long minVerifiedTimeNs = Long.MIN_VALUE;
 
   private final CommonOffset commonOffset = new CommonOffset();
   private boolean hasPeers;
@@ -172,6 +178,22 @@ public final class WorkerClocks {
 
   long getVerifiedTimeNs() {
     return verifiedTimeNs;
+  }
+
+  /** Records a session's jump, and returns the verified time from which it is not this node's. */
+  long recordJump(long marketTimeNs) {
+    minVerifiedTimeNs = computeMinVerifiedTimeNs(marketTimeNs, verifiedTimeNs);
+    return minVerifiedTimeNs;
+  }
+
+  /**
+   * Returns the verified time that a new session awaits. Its own probes cannot show an earlier
+   * jump, so it awaits that of another session's jump, or the answer to an overdue time probe.
+   */
+  long computeLogonVerifiedTimeNs(long marketTimeNs) {
+    return verifiedTimeNs < marketTimeNs - MAX_VERIFICATION_AGE_NS
+        ? marketTimeNs
+        : Math.min(minVerifiedTimeNs, computeMinVerifiedTimeNs(marketTimeNs, verifiedTimeNs));
   }
 
   long getUtcOffsetNs() {

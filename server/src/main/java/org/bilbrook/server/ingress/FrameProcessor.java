@@ -173,7 +173,7 @@ final class FrameProcessor {
       session.lastProbeMonotonicNs = probe.getMonotonicNs();
       session.lastProbeReadingNs = probe.getReadingNs();
       clocks.discardStaleFit(marketTimeNs, marketBoundNs, marketClock.getUtcOffsetNs());
-      clocks.setVerifiedTimeNs(marketClock.getVerifiedTimeNs());
+      clocks.setVerifiedTimeNs(marketClock.getBoundVerifiedTimeNs());
       clocks.advanceTo(marketTimeNs, marketBoundNs);
       session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
       long arrivalTimeNs = probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs);

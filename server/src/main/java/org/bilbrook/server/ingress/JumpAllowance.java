@@ -54,8 +54,7 @@ final class JumpAllowance {
    * @param maxAllowanceNs a larger movement puts the gateway's clock out of range instead
    */
   void recordProbe(Probe probe, long arrivalTimeNs, MarketClock marketClock, long maxAllowanceNs) {
-    // The horizon's limit stands still while no other host answers.
-    long verifiedTimeNs = Math.min(marketClock.getVerifiedTimeNs(), marketClock.getMaxHorizonNs());
+    long verifiedTimeNs = marketClock.getBoundVerifiedTimeNs();
     long senderTimeNs =
         probe.getRawMonotonicNs() == Probe.NO_RAW_TIME
             ? probe.getMonotonicNs()

@@ -10,9 +10,11 @@ import org.bilbrook.core.clock.Probe;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.node.time.MarketClock;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An ingress's clock jumps while no other host answers its time probes. */
@@ -107,14 +109,57 @@ class UnverifiedJumpTest {
     jumpNs = jumpUs * 1000;
     fixture.runMilliseconds(1000);
 
-    gateway.setOrderRate(0);
-    long trueTimeNs = fixture.marketClock.getTimeNs();
-    gateway.submitOrder(0);
-    fixture.drainAndVerify();
+    assertClockIsNeitherFlaggedNorMoved();
+  }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1800, -1800})
+  void jumpNeitherFlagsNorMovesClockWhileNoOtherHostIsTracked(long jumpUs) {
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    isPeerTracked = false;
+    fixture.runMilliseconds(100);
+    jumpNs = jumpUs * 1000;
+    fixture.runMilliseconds(500);
+
+    assertClockIsNeitherFlaggedNorMoved();
+  }
+
+  /** The logon follows either an older session's jump, or 150 ms without an answer. */
+  @ParameterizedTest
+  @CsvSource({"1800, true", "-1800, true", "1800, false", "-1800, false"})
+  void jumpNeitherFlagsNorMovesClockThatLogsOn(long jumpUs, boolean hasOlderSession) {
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    fixture.runMilliseconds(10);
+    if (hasOlderSession) {
+      jumpNs = jumpUs * 1000;
+    }
+    gateway.setOrderRate(0);
+    fixture.runMilliseconds(10);
+    fixture.runUntil(gateway::isDrained);
+    gateway.client.close();
+    fixture.runMilliseconds(hasOlderSession ? 0 : 150);
+    jumpNs = jumpUs * 1000;
+    gateway = fixture.startGateway(fixture.createSettings("firm0", OrderEntryFixture.TOKEN, 0));
+    fixture.runUntil(gateway::isLoggedOn);
+    fixture.runMilliseconds(250);
+
+    assertClockIsNeitherFlaggedNorMoved();
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/unverified-jump-moves-clocks.md")
+  void secondJumpNeitherFlagsNorMovesClock() {
+    jumpNs = 1_800_000;
+    fixture.runMilliseconds(20);
+    jumpNs = 0;
+    fixture.runMilliseconds(300);
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    fixture.runMilliseconds(10);
     assertEquals(List.of(), gateway.clockNotices);
-    long errorNs = fixture.leader.readFeed().getLast().correctedTimeNs() - trueTimeNs;
-    assertTrue(Math.abs(errorNs) <= 50_000, "errorNs " + errorNs);
+    jumpNs = 1_800_000;
+    fixture.runMilliseconds(250);
+
+    assertClockIsNeitherFlaggedNorMoved();
   }
 
   @Test
@@ -136,6 +181,17 @@ class UnverifiedJumpTest {
 
     int boundNs = fixture.leader.readFeed().getLast().declaredBoundNs();
     assertEquals(initialBoundNs, boundNs, initialBoundNs / 2.0);
+  }
+
+  private void assertClockIsNeitherFlaggedNorMoved() {
+    gateway.setOrderRate(0);
+    long trueTimeNs = fixture.marketClock.getTimeNs();
+    gateway.submitOrder(0);
+    fixture.drainAndVerify();
+
+    assertEquals(List.of(), gateway.clockNotices);
+    long errorNs = fixture.leader.readFeed().getLast().correctedTimeNs() - trueTimeNs;
+    assertTrue(Math.abs(errorNs) <= 50_000, "errorNs " + errorNs);
   }
 
   private void assertDeclaredBoundsHold() {

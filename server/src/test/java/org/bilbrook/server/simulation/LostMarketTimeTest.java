@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.server.node.time.MarketClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -212,6 +213,61 @@ class LostMarketTimeTest {
 
     long timeNs = observer.getMarketClock().getTimeNs() - run.simulation.getTimeNs();
     assertEquals(0, (double) (timeNs - offsetNs), MILLISECOND_NS);
+  }
+
+  /** An ingress ends the allowance for a jump once its horizon's limit has passed the jump. */
+  @ParameterizedTest
+  @CsvSource({"-1800, 0", "1800, 0", "-900, 0", "-1800, 1000"})
+  void jumpStaysUnverifiedUntilNodeBoundCoversIt(long stepUs, long replicaDropMs) {
+    run.cluster.gateways.forEach(GatewayHost::stopReportingBound);
+    dropTimeProbes();
+    run.runForMs(3500);
+    MarketClock clock = findNode("ingress-1").getMarketClock();
+    long jumpTimeNs = clock.getTimeNs();
+    stepNodeClock("ingress-1", stepUs * 1000);
+    findNode("ingress-1").setClockOffsetNs(stepUs * 1000);
+    run.runForMs(500);
+    run.cluster.services.stream()
+        .filter(host -> !run.cluster.replicas.contains(host))
+        .forEach(host -> run.simulation.setDroppedPort(host.name, -1));
+
+    long replicaReturnTimeNs = run.simulation.getTimeNs() + replicaDropMs * MILLISECOND_NS;
+    while (run.simulation.getTimeNs() < replicaReturnTimeNs + 2000 * MILLISECOND_NS) {
+      if (run.simulation.getTimeNs() >= replicaReturnTimeNs) {
+        run.cluster.replicas.forEach(host -> run.simulation.setDroppedPort(host.name, -1));
+      }
+      run.runStep();
+      long errorNs = clock.getTimeNs() - findNode("replica-1").getMarketClock().getTimeNs();
+      assertTrue(
+          clock.getMaxHorizonNs() < jumpTimeNs || Math.abs(errorNs) <= clock.getBoundNs(),
+          () -> "errorNs " + errorNs + ", boundNs " + clock.getBoundNs());
+    }
+
+    assertTrue(clock.getMaxHorizonNs() > jumpTimeNs, "market time is not verified again");
+    for (GatewayHost gateway : run.cluster.gateways) {
+      assertFalse(gateway.wasClockFaulted(), gateway::describeState);
+    }
+    run.assertPromisesKept();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1800, 1800})
+  void flagsNoClockThatLogsOnDuringUnverifiedJump(long stepUs) {
+    run.cluster.gateways.forEach(GatewayHost::crash);
+    run.runForMs(1000);
+    dropTimeProbes();
+    run.runForMs(150);
+    stepNodeClock("ingress-1", stepUs * 1000);
+    findNode("ingress-1").setClockOffsetNs(stepUs * 1000);
+    run.cluster.gateways.forEach(GatewayHost::start);
+    run.runForMs(250);
+    run.cluster.services.forEach(host -> run.simulation.setDroppedPort(host.name, -1));
+    run.runForMs(2000);
+
+    for (GatewayHost gateway : run.cluster.gateways) {
+      assertFalse(gateway.wasClockFaulted(), gateway::describeState);
+    }
+    run.assertPromisesKept();
   }
 
   private void dropTimeProbes() {

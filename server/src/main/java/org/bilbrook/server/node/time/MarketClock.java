@@ -26,11 +26,19 @@ public interface MarketClock {
 
   /**
    * Returns the latest time that this node may log as a horizon without an ingress's time. Unlike
-   * {@link #getVerifiedTimeNs}, it stands still while no other host's clock is tracked, unless a
-   * majority of the replicas share this clock.
+   * {@link #getVerifiedTimeNs}, it stands still while this node has no peer or no reference, unless
+   * a majority of the replicas share this clock.
    */
   default long getMaxHorizonNs() {
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the market time up to which {@link #getBoundNs} covers a jump of this host's clock, or
+   * {@link Long#MAX_VALUE} if a jump would be the market's too.
+   */
+  default long getBoundVerifiedTimeNs() {
+    return Math.min(getVerifiedTimeNs(), getMaxHorizonNs());
   }
 
   /** Returns whether this node follows the common market time. Until then it must not use it. */

@@ -92,6 +92,13 @@ public final class TimeSynchronizer implements ScheduledAgent {
   private NodeTime ownTime;
   private boolean hasReportedSpread;
   private boolean isKernelSharedByMajority;
+
+  /** Whether the last update had no reference, so that the bound includes no link's measurement. */
+  private boolean isInHoldover;
+
+  /** The last verified monotonic time outside a holdover. */
+  private long boundVerifiedTimeNs;
+
   private volatile int referenceIndex = -1;
   private volatile int peerCount;
 
@@ -105,6 +112,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
     wallClocks = new WallClockFollower(host, replicaCount);
     startTimeNs = host.monotonicClock().nanoTime();
     updateTimeNs = startTimeNs;
+    boundVerifiedTimeNs = startTimeNs;
     ownTime = createOwnTime(startTimeNs);
   }
 
@@ -161,10 +169,15 @@ public final class TimeSynchronizer implements ScheduledAgent {
     }
     clock.setJumpBoundNs(mesh.computeJumpBoundNs(nowNs));
     if (clock.isSynchronized()) {
-      long verifiedTimeNs = clock.toMarketTimeNs(Math.max(startTimeNs, mesh.getVerifiedTimeNs()));
+      long verifiedTimeNs = Math.max(startTimeNs, mesh.getVerifiedTimeNs());
+      // A link that has learned its offset again verifies a jumped clock, until the next update.
+      boundVerifiedTimeNs = isInHoldover ? boundVerifiedTimeNs : verifiedTimeNs;
       clock.setVerifiedTimeNs(
-          unverifiedUpdateCount < MAX_UNVERIFIED_UPDATE_COUNT ? verifiedTimeNs : Long.MAX_VALUE);
-      clock.setMaxHorizonNs(isKernelSharedByMajority ? Long.MAX_VALUE : verifiedTimeNs);
+          unverifiedUpdateCount < MAX_UNVERIFIED_UPDATE_COUNT
+              ? clock.toMarketTimeNs(verifiedTimeNs)
+              : Long.MAX_VALUE);
+      clock.setMaxHorizonNs(
+          isKernelSharedByMajority ? Long.MAX_VALUE : clock.toMarketTimeNs(boundVerifiedTimeNs));
     }
     return mesh.sendDueProbes(ownTime, nowNs);
   }
@@ -217,13 +230,14 @@ public final class TimeSynchronizer implements ScheduledAgent {
         replicas.stream().filter(PeerView::isKernelShared).count() > replicaCount / 2;
     long remotePeerCount = peers.stream().filter(it -> !it.isKernelShared()).count();
     unverifiedUpdateCount = remotePeerCount > 0 ? 0 : unverifiedUpdateCount + 1;
+    isInHoldover = reference == null || (peers.isEmpty() && mesh.getLinkCount() > 0);
     if (mesh.countClockJumps(PeerLink.JumpSource.OWN, nowNs) > remotePeerCount
         || mesh.countClockJumps(PeerLink.JumpSource.UNKNOWN, nowNs) > peers.size()) {
       // A jump against most peers is this node's own, as after a migration of its virtual machine.
       clock.setUnsynchronized();
     } else if (reference == null && !clock.isInitialized()) {
       bootstrapTime(peers, replicas, nowNs);
-    } else if (reference == null || (peers.isEmpty() && mesh.getLinkCount() > 0)) {
+    } else if (reference == null || isInHoldover) {
       clock.setQuality(
           clock.isSynchronized() || (ownIndex < replicaCount && replicas.size() > replicaCount / 2),
           true,
