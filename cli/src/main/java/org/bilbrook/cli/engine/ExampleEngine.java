@@ -240,10 +240,6 @@ public final class ExampleEngine implements FeedListener {
       firstOwnGatewaySequence = nextGatewaySequence;
     }
 
-    /** The feed is live, so it has shown every result whose outcome retention has deleted. */
-    @Override
-    public void onOutcomesExpired(long firstGatewaySequence, long endGatewaySequence) {}
-
     @Override
     public void onAcknowledged(long gatewaySequence, long sequence, long declaredBoundNs) {
       lastSequence = sequence;
