@@ -18,6 +18,9 @@ But 1,200 orders that arrive together are 8 MB/s over that time, so the gateway 
 
 **Measured.** With the fix, none of 22 trials on real processes refused a light order. That shows little, because none of 10 trials without it did on that day.
 
+**Idle gateways.** The fix's model tester logged on 100 idle gateways, and 6 of 6 trials then refused 685 to 14,792 light orders, against 3 of 6 before the fix. The equal share counted every session.
+It now leaves out those below a twentieth of it. The cases with idle gateways refused 700 and 1,771 simulated orders before that.
+
 **Limit.** A stall during an overload can still refuse a session between half of an equal share and a whole one. A stall of the ingress itself refuses the orders that it delays beyond their window as `OVERLOADED`, whoever sent them.
 
 **Test.** `StallDuringOverloadTest`. No test covers the reason given for a late order.

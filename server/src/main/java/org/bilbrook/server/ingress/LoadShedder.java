@@ -23,6 +23,9 @@ final class LoadShedder {
    */
   private static final double LIGHT_SESSION_SHARE = 0.5;
 
+  /** A session below this part of an equal share is idle, and does not lower the others' share. */
+  private static final double IDLE_SESSION_SHARE = 0.05;
+
   /** While memory is short, the sessions have equal shares of this backlog outside the limit. */
   private static final long MAX_RESERVED_LENGTH = 1 << 20;
 
@@ -125,16 +128,25 @@ final class LoadShedder {
                   / Math.max(1, sessions.size()));
       // A stall lowers the fair rate, and raises a light session's backlog to the mean, since the
       // heavy ones are limited. So a light session may queue its rate for the backlog's whole age.
+      double throughputBytesPerNs = Math.min(peakDemandBytesPerNs, peakResolvedBytesPerNs);
       lightBytesPerNs =
-          LIGHT_SESSION_SHARE
-              * Math.min(peakDemandBytesPerNs, peakResolvedBytesPerNs)
-              / Math.max(1, sessions.size());
+          LIGHT_SESSION_SHARE * throughputBytesPerNs / countSenders(sessions, throughputBytesPerNs);
       double lightBacklogBytes =
           lightBytesPerNs * (fragments.getBacklogAgeNs(nowNs) + detector.getTargetDelayNs());
       lightExemptBacklogBytes =
           Math.min(exemptBacklogBytes, (long) Math.max(fairBacklogBytes, lightBacklogBytes));
       exemptBacklogBytes = Math.min(exemptBacklogBytes, (long) fairBacklogBytes);
     }
+  }
+
+  /** Returns the number of sessions that are not idle, and at least 1. */
+  private static int countSenders(List<GatewaySession> sessions, double throughputBytesPerNs) {
+    double minBytesPerNs = IDLE_SESSION_SHARE * throughputBytesPerNs / Math.max(1, sessions.size());
+    int senderCount = 0;
+    for (int index = 0; index < sessions.size(); index++) {
+      senderCount += sessions.get(index).load.getMeanDemandBytesPerNs() >= minBytesPerNs ? 1 : 0;
+    }
+    return Math.max(1, senderCount);
   }
 
   private boolean isLight(GatewaySession session) {

@@ -11,21 +11,27 @@ import java.util.stream.Collectors;
 import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All replicas pause while two gateways flood. They can commit over 300,000 orders a second. */
 class StallDuringOverloadTest {
   private static final int HEAVY_SENDER_COUNT = 2;
+  private static final int FIRST_IDLE_ID = 8;
 
   @ParameterizedTest
-  @ValueSource(longs = {400, 800})
-  void refusesOnlyHeavySenders(long stallMs, @TempDir Path directory) throws IOException {
+  @CsvSource({"400, false", "800, false", "400, true", "800, true"})
+  void refusesOnlyHeavySenders(long stallMs, boolean areMostIdle, @TempDir Path directory)
+      throws IOException {
     var run =
         new LoadedRun(
             ClusterTemplate.create(directory, LocalTopology.createDefault()),
             Long.getLong("simulation.firstSeed", 0),
             80_000);
     SimulatedCluster cluster = run.cluster;
+    if (areMostIdle) {
+      run.setLoad(HEAVY_SENDER_COUNT, FIRST_IDLE_ID, 60_000);
+      run.setLoad(FIRST_IDLE_ID, LoadedRun.TRADER_COUNT, 500);
+    }
     run.runForMs(2500);
     run.setReplicaCoreCount(0.25);
     long startNs = run.simulation.getTimeNs();
