@@ -19,6 +19,6 @@ Exempting the backlog at the end of that second, like that of a stall, was built
 
 **Cost.** A real excess in that second is answered after about 1 s instead of 0.5, or after 8 MiB for each worker if that takes longer.
 
-**Not covered.** A step after a trickle of over 256 KiB counts as a surge on a warm cluster. `peak.toml` has not been repeated with the fix.
+**Not covered.** A step after a trickle of over 256 KiB counts as a surge on a warm cluster. [Three runs of `peak.toml`](../cost-of-fixes-at-the-limits.md) with the fix shed nothing, but neither did three without it.
 
 **Test.** `ColdStartTest` makes each order two and four times as costly for the replicas in the first second.
