@@ -7,6 +7,7 @@ Found by a developer (a model) in the simulation, while [tracing the marginal te
 **Cause.** The sequencer then has about a hundredth of a core. One duty cycle reads every full socket, and takes over 300 ms. The workers close their links for that silence, reconnect and resend their backlogs, and the leader asks their gateways to move.
 
 On real processes, a sequencer that shared its CPU with 36 busy loops on a crowded host answered after up to 1.9 s, with 72% of its best goodput. That one run was not traced.
+With 16 busy loops, at 1.5 million orders a second on eight CPUs of a less crowded host, one run had 685 ms and 78%. The targets are 500 ms and 90%.
 
 **Attempt.** A limit of 1 ms on the sequencer's poll removed the silence in six seeds. But the leader then read one source at a time and proposed half as often, and the slowest outcomes took 777 to 1,150 ms, against 543 to 835 ms in that build.
 
