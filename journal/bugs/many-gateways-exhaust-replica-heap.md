@@ -34,6 +34,8 @@ Each segment then holds the stored snapshot, the one being written with a copy f
 | Earlier snapshots, which a leader keeps for slow followers, are limited to 32 MiB | Up to four snapshots. The tester's build did not keep them yet |
 | The heap may grow from 1 to 2 GiB | Nothing, but it is the only change that leaves slack. The initial heap and the soft limit are unchanged |
 
+In one further run of that script, with two pauses, no node exited, and the replicas' heaps peaked at 966, 996 and 1,164 MiB.
+
 `AdoptedSnapshotTest.storesSnapshotWithoutCopyingItsState` and `retainsEarlierSnapshotsOnlyWhileTheyAreSmall` failed first.
 
 **What remains.** The first firms can fill the 40 MiB, and each further gateway may still have 256 unconfirmed orders of up to 54 bytes. So the quota counts at most 94 MiB, of which a snapshot has 78.
