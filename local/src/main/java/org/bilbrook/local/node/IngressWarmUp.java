@@ -132,7 +132,7 @@ final class IngressWarmUp implements GatewayListener, ClockSource {
     List<Endpoint> endpoints = workers.stream().map(IngressWarmUp::createEndpoint).toList();
     var gatewayNetwork =
         new ForwardingNetwork(network) {
-          /** The host's raw clock would contradict the virtual time of every probe. */
+          // The host's raw clock would contradict the virtual time of every probe.
           @Override
           public NanoClock getUnslewedClock() {
             return clock;
