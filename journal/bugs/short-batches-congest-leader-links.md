@@ -24,6 +24,6 @@ Half of the delay, which we tried first, leaves a standing queue whose length os
 
 In one run of the tester's script, with half of the delay, the send queues stayed under 18 kB. That host was busy: 64 to 77% of the deliveries were late, against 25 and 44% without the limit.
 
-**Cost.** In a quiet market whose edges are d away, an order waits up to d for its batch. Links that cannot carry the orders themselves are not helped.
+**Cost.** In a quiet market whose edges are d away, an order waits up to d for its batch. After a pause of the only relay for 2 s, a model tester measured a latency of 25 to 28 ms for 1.5 s, against 13.5 ms for 0.5 s before. Links that cannot carry the orders themselves are not helped.
 
 **Test.** Both cases of `CongestedLeaderLinksTest` failed first. `deliversOnTimeBeforeSocketBuffersAreFull` also fails with the first fix.

@@ -19,6 +19,7 @@ Holding every new session until a probe returns was rejected: it would leave a w
 - A session holds its correction at most once in 800 ms, so that a firm cannot keep it by jumping. A second jump within that time is corrected and flagged.
 - A logon within 100 ms of the last answer, on a worker whose other sessions show no jump, is not held.
 - With the fix, the tester's script ran twice on an overloaded host, with two jumps each. In each run one of the ingress's four clocks was moved by 1.2 to 1.7 ms, for up to 0.4 s, and flagged for 1.5 s.
+  In three of three runs of another model tester, with no time probe for 3.5 s, two to four clocks were flagged, and moved by up to 3.1 ms for up to 0.7 s. Neither was traced.
   No order left its declared bound. The cause was not traced.
 
 **Tests.** `UnverifiedJumpTest` and `LostMarketTimeTest.flagsNoClockThatLogsOnDuringUnverifiedJump`, of which eight cases failed before. `secondJumpNeitherFlagsNorMovesClock` is an expected failure.

@@ -2,6 +2,7 @@ package org.bilbrook.server.ingress;
 
 import static org.bilbrook.server.ingress.OrderEntryFixture.MILLISECOND_NS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -35,6 +36,25 @@ class OrderStreamTest {
     fixture.runMilliseconds(300);
 
     HandoverSupport.assertNoRefusal(fixture, 15, "ingress1", "ingress1");
+  }
+
+  /** An open predecessor would place orders whose outcomes go to its successor. */
+  @ParameterizedTest
+  @ValueSource(ints = {450, 470, 480, 490, 500, 520})
+  void closesPredecessorWhoseLinkIsResetAroundOverlapTimeout(int resetMs) {
+    RawGateway predecessor = logOnRawGateway("ingress0", 1);
+    RawGateway successor = logOnRawGateway("ingress1", 2);
+    fixture.runMilliseconds(resetMs);
+
+    fixture.simulation.partitionOneWay("replica0", "ingress0");
+    fixture.runMilliseconds(20);
+    fixture.simulation.resetConnections("ingress0", "replica0");
+    fixture.simulation.healPartitions();
+    fixture.runMilliseconds(700 - resetMs);
+    successor.connection.close("the client stays");
+    fixture.runMilliseconds(50);
+
+    assertNotNull(predecessor.disconnectCode);
   }
 
   /** A resent order's bound would include its age. */

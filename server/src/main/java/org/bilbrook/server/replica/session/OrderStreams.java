@@ -152,6 +152,15 @@ final class OrderStreams {
     }
   }
 
+  /** Repeats the closes that the previous link of {@code source} may have lost. */
+  void repeatPredecessorCloses(Source source) {
+    for (SessionOverlap overlap : findOpenOverlaps(source)) {
+      if (overlap.isCloseRequested) {
+        sendClose(source, overlap.gatewayId, overlap.predecessor.sessionId(), CloseReason.STALE);
+      }
+    }
+  }
+
   /** Closes a gateway's session, if it has one. Its queued orders remain. */
   void closeSession(int gatewayId, CloseReason reason) {
     Source source = sessions.getSourceOf(gatewayId);

@@ -134,6 +134,7 @@ public final class SourceManager {
       }
     }
     link.sendSourceAccepted(resume.term(), streams.findGatewayIdsBySession(source));
+    streams.repeatPredecessorCloses(source);
   }
 
   public void onLogonRequest(SourceLink link, LogonRequestDecoder message, long marketTimeNs) {
