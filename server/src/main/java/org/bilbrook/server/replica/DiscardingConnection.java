@@ -7,7 +7,7 @@ import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 
 /** The connection of {@link LeaderWarmUp}'s source: always open, and it discards every message. */
-final class DiscardingConnection implements Connection {
+class DiscardingConnection implements Connection {
   private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
 
   @Override

@@ -1,11 +1,8 @@
 package org.bilbrook.server.replica;
 
-import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
@@ -18,7 +15,6 @@ import org.bilbrook.protocol.sbe.sequencer.LogonRequestEncoder;
 import org.bilbrook.protocol.sbe.sequencer.MessageHeaderEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceHeartbeatEncoder;
 import org.bilbrook.protocol.sbe.sequencer.SourceResumeEncoder;
-import org.bilbrook.transport.Connection;
 import org.bilbrook.transport.ConnectionHandler;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One ingress worker of a synthetic market with Zipf rates, and the leader's connection to it. Each
  * slot has one fragment, with a run from each gateway whose frame is due.
  */
-final class SyntheticSource implements Connection {
+final class SyntheticSource extends DiscardingConnection {
   static final int SOURCE_COUNT = 5;
   static final int SLOT_NS = 500_000;
 
@@ -39,7 +35,6 @@ final class SyntheticSource implements Connection {
   private final UnsafeBuffer message = new UnsafeBuffer(new byte[1 << 20]);
   private final UnsafeBuffer records = new UnsafeBuffer(new byte[1 << 20]);
   private final UnsafeBuffer payload = new UnsafeBuffer(new byte[64]);
-  private final ExpandableArrayBuffer replies = new ExpandableArrayBuffer();
   private final FragmentWriter writer = new FragmentWriter();
   private final MessageHeaderEncoder header = new MessageHeaderEncoder();
   private final ConnectionHandler handler;
@@ -203,48 +198,8 @@ final class SyntheticSource implements Connection {
   }
 
   @Override
-  public MutableDirectBuffer claim(int maxLength) {
-    return replies;
-  }
-
-  @Override
-  public void commit(int length) {}
-
-  @Override
-  public void flush() {}
-
-  @Override
-  public int getQueuedBytes() {
-    return 0;
-  }
-
-  @Override
-  public void setMaxQueuedBytes(int maxQueuedBytes) {}
-
-  @Override
-  public void setMaxMessageLength(int maxMessageLength) {}
-
-  @Override
-  public void setHandler(ConnectionHandler newHandler) {}
-
-  @Override
   public String getPeerName() {
     return "ingress-" + sourceId;
-  }
-
-  @Override
-  public InetSocketAddress getRemoteAddress() {
-    return new InetSocketAddress(0);
-  }
-
-  @Override
-  public boolean isConnected() {
-    return true;
-  }
-
-  @Override
-  public boolean isClosed() {
-    return false;
   }
 
   @Override
