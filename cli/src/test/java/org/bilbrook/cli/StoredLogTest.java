@@ -33,6 +33,7 @@ import org.bilbrook.log.storage.LogWriter;
 import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.protocol.ResultLabel;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.replica.state.ReplicatedState;
 import org.bilbrook.server.setup.LocalTopology;
 import org.bilbrook.server.setup.PortAllocator;
 import org.junit.jupiter.api.AfterEach;
@@ -79,16 +80,17 @@ class StoredLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.1.0", "0.3.0", "0.4.0", "0.5.0"})
   void startsOnRestoredBackup(String version) throws Exception {
     startOnRestoredBackup(FIXTURES.resolve(version));
 
     assertFeedEquals(Files.readAllLines(FIXTURES.resolve(version).resolve(PAYLOADS_NAME)));
   }
 
-  @Test
-  void readsConfigurationsOfRelease040() {
-    LogTail tail = loadLog(FIXTURES.resolve("0.4.0"));
+  @ParameterizedTest
+  @ValueSource(strings = {"0.4.0", "0.5.0"})
+  void readsConfigurations(String version) {
+    LogTail tail = loadLog(FIXTURES.resolve(version));
 
     Configuration inSnapshot = tail.getSnapshot().getLastRecord().configuration().configuration();
     Configuration last = tail.getLastConfiguration().configuration();
@@ -98,8 +100,16 @@ class StoredLogTest {
   }
 
   @Test
-  void restoresTopologyAndLabelledResultsOfRelease040() throws Exception {
-    Path fixture = FIXTURES.resolve("0.4.0");
+  void readsRenewalDigestOfRelease050() {
+    byte[] content = loadLog(FIXTURES.resolve("0.5.0")).getSnapshot().getState();
+
+    assertNotEquals(0, ReplicatedState.decodeSnapshot(content).copySessions()[0].renewalDigest());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.4.0", "0.5.0"})
+  void restoresTopologyAndLabelledResults(String version) throws Exception {
+    Path fixture = FIXTURES.resolve(version);
     startOnRestoredBackup(fixture);
 
     CommandResult addition = addReplica(RETIRED_REPLICA);
@@ -206,7 +216,8 @@ class StoredLogTest {
 
   /**
    * Writes a log with a complete segment, a snapshot with a demoted replica, and then that
-   * replica's promotion, a learner's addition and removal, and labelled results.
+   * replica's promotion, a learner's addition and removal, and labelled results. Also copies the
+   * ingress's witness files, for {@code StoredWitnessTest}.
    */
   @Test
   @EnabledIfSystemProperty(named = "fixtureVersion", matches = ".+")
@@ -249,6 +260,11 @@ class StoredLogTest {
     for (long number : LogFiles.listSegmentNumbers(new FileDisk(fixture), 0, Long.MAX_VALUE)) {
       removeTrailingZeros(fixture.resolve(LogFiles.getSegmentName(number)));
     }
+    LocalNode ingress = cluster.getNode("ingress-1");
+    ingress.kill();
+    Path witnessFixture = RELEASE_0_3_0.resolveSibling(fixture.getFileName()).resolve("ingress");
+    IoUtil.delete(witnessFixture.toFile(), false);
+    copyFixture(ingress.getDataDirectory(), witnessFixture);
   }
 
   private void startOnRestoredBackup(Path fixture) throws IOException {

@@ -17,5 +17,8 @@ public final class StoredFixture {
   /** The epoch of the log in {@link #RELEASE_0_3_0}. */
   public static final long EPOCH_0_3_0 = 2026119346948399227L;
 
+  /** The witness files of an ingress that has seen 234 records and the ids of three firms. */
+  public static final Path RELEASE_0_5_0 = Path.of("../server/src/test/stored/0.5.0");
+
   private StoredFixture() {}
 }
