@@ -28,8 +28,11 @@ public final class MemoryDisk implements Disk {
     byte[] content = {};
     long modifiedTimeMs;
 
-    /** What survives a power cut after a failed sync; null if that is {@code content}. */
+    /** What survives a power cut; null if that is {@code content}. */
     byte[] durableContent;
+
+    /** Whether no sync has followed {@link #copyUnsyncedFile}. */
+    boolean isUnsyncedCopy;
   }
 
   private final Random random;
@@ -55,6 +58,13 @@ public final class MemoryDisk implements Disk {
     var copy = new MemoryDisk(random, clockMs);
     files.forEach((name, inode) -> copy.replaceFile(name, inode.content));
     return copy;
+  }
+
+  /** Writes a file as {@code cp} does: unless it is synced, a power cut leaves it empty. */
+  public void copyUnsyncedFile(String name, byte[] content) {
+    replaceFile(name, content);
+    files.get(name).durableContent = new byte[0];
+    files.get(name).isUnsyncedCopy = true;
   }
 
   /** Makes the given modification from now, counted from 1, partial and fatal. */
@@ -171,6 +181,21 @@ public final class MemoryDisk implements Disk {
     }
     deleteFile(source);
     return true;
+  }
+
+  /** As on Linux, a sync does not repeat a write that has failed. */
+  @Override
+  public void syncFile(String name) {
+    Inode inode = files.get(name);
+    if (inode != null && inode.isUnsyncedCopy) {
+      inode.durableContent = null;
+      inode.isUnsyncedCopy = false;
+    }
+  }
+
+  @Override
+  public void syncAllFiles() {
+    files.keySet().forEach(this::syncFile);
   }
 
   @Override

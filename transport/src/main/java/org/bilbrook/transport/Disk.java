@@ -53,6 +53,15 @@ public interface Disk {
   /** Renames atomically unless {@code target} exists, and returns whether it did. */
   boolean renameIfAbsent(String source, String target);
 
+  /**
+   * Makes the content and the name of the file durable, if it exists. A file that another program
+   * has written is readable before that.
+   */
+  void syncFile(String name);
+
+  /** Like {@link #syncFile}, for every file. */
+  void syncAllFiles();
+
   /** Deletes the file if it exists. */
   void deleteFile(String name);
 

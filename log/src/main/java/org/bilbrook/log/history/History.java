@@ -320,6 +320,7 @@ public final class History implements SegmentReader.Range {
 
   /** Records that a verified copy of the segment is now on disk. */
   void addSegment(long segmentNumber) {
+    disk.syncFile(LogFiles.getSegmentName(segmentNumber)); // The operator may have copied it.
     damagedNumbers.remove(segmentNumber);
     if (segmentNumber == firstCompleteNumber - 1) {
       extendCompleteRange(segmentNumber);

@@ -106,6 +106,8 @@ public final class SegmentExporter implements Agent {
       }
       buffer.writeFile(target, temporaryName);
       publishFile(target, temporaryName, name);
+    } else {
+      target.syncFile(name); // The operator may have copied it, and retention relies on it.
     }
     if (!readLastChecksum(target, name, number).equals(expected)) {
       // Another replica may have attached the file meanwhile.

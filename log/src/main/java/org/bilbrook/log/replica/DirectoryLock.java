@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
+import org.bilbrook.log.storage.LogFiles;
 import org.jspecify.annotations.Nullable;
 
 /** The POSIX locks on single bytes of a log directory's lock file. */
@@ -16,7 +17,7 @@ enum DirectoryLock {
   /** Held by each waiting {@link MarkerClient}. A shared lock needs only read permission. */
   MARKER_REQUEST(2, true);
 
-  static final String FILE_NAME = "lock";
+  static final String FILE_NAME = LogFiles.LOCK_NAME;
 
   private final long position;
   private final boolean isShared;

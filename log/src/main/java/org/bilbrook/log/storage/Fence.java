@@ -1,7 +1,10 @@
 package org.bilbrook.log.storage;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.bilbrook.transport.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The lowest configuration number that the best log of an epoch can have. A replica keeps it
@@ -11,8 +14,15 @@ import org.bilbrook.transport.Disk;
 public record Fence(long epochId, long minimumNumber) {
   public static final Fence NONE = new Fence(0, 0);
 
-  /** Returns {@link #NONE} if the file {@code name} is missing or damaged. */
+  private static final Logger LOGGER = LoggerFactory.getLogger(Fence.class);
+
+  /** Syncs the file {@code name}, and returns {@link #NONE} if it is missing or damaged. */
   public static Fence load(Disk disk, String name) {
+    try {
+      disk.syncFile(name);
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("The fence applies, but may not be durable: {}", e.getMessage());
+    }
     ByteBuffer body = LogFiles.loadBody(disk, name);
     return body == null ? NONE : new Fence(body.getLong(), body.getLong());
   }

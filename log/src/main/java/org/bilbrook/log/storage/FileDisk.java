@@ -218,6 +218,18 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void syncFile(String name) {
+    if (hasFile(name)) {
+      modify("sync", name, FileSyncer::syncContent);
+    }
+  }
+
+  @Override
+  public void syncAllFiles() {
+    modify("sync", "", FileSyncer::syncAllContents);
+  }
+
+  @Override
   public void deleteFile(String name) {
     syncedLinkNames.remove(name);
     modify("delete", name, Files::deleteIfExists);

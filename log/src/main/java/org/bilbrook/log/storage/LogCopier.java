@@ -60,6 +60,7 @@ public final class LogCopier {
     Snapshot copiedSnapshot = Snapshot.INITIAL;
     long firstNumber;
     if (target.hasFile(LogFiles.METADATA_NAME)) {
+      target.syncAllFiles(); // Another program may have copied the earlier backup here.
       CommitScanner.Result copied = CommitScanner.scanLog(target, segmentLength);
       copiedSnapshot = copied.snapshot();
       // A backup of format version 1 may end in records that are still in doubt in the source. It

@@ -19,6 +19,7 @@ public final class LogFiles {
   public static final int SEGMENT_LENGTH = 32 << 20;
 
   public static final String METADATA_NAME = "metadata";
+  public static final String LOCK_NAME = "lock";
   public static final String TEMPORARY_SUFFIX = ".tmp";
 
   /**

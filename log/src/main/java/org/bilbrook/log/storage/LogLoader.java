@@ -55,6 +55,7 @@ public final class LogLoader {
       throw new IllegalArgumentException(
           disk + " holds an interrupted restore; repeat 'bilbrook log restore', or move it aside");
     }
+    disk.syncAllFiles(); // The directory may be a copy that exists only in the page cache.
     var loader = new LogLoader(disk, tail);
     boolean isComplete = loader.loadLog();
     tail.getSnapshot().deleteStaleSegments(disk, () -> {});

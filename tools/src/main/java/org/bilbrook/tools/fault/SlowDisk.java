@@ -13,7 +13,15 @@ import org.bilbrook.transport.Disk;
 /** Adds the delay of the active {@code slow_disk} faults to each operation that syncs. */
 final class SlowDisk {
   static final Set<String> SYNCING_METHOD_NAMES =
-      Set.of("write", "allocateFile", "replaceFile", "renameFile", "renameIfAbsent", "deleteFile");
+      Set.of(
+          "write",
+          "allocateFile",
+          "replaceFile",
+          "renameFile",
+          "renameIfAbsent",
+          "deleteFile",
+          "syncFile",
+          "syncAllFiles");
 
   private final Supplier<List<ActiveFault>> faultSource;
 

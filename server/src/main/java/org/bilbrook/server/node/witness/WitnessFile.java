@@ -53,6 +53,15 @@ public final class WitnessFile {
   /** See {@link LeadershipPeriods#encodePeriods}. */
   private static final String PERIODS_FILE_NAME = "periods";
 
+  private static final List<String> FILE_NAMES =
+      List.of(
+          FILE_NAME,
+          SITES_FILE_NAME,
+          ADDRESSES_FILE_NAME,
+          FINGERPRINTS_FILE_NAME,
+          GATEWAYS_FILE_NAME,
+          PERIODS_FILE_NAME);
+
   private static final int COMMIT_LENGTH = 3 * Long.BYTES;
 
   private final WitnessStore store;
@@ -94,6 +103,8 @@ public final class WitnessFile {
         store.addEarlierGatewayOwners(storedOwners);
         storedLineages = loadLineages(disk);
         store.addEarlierLineages(storedLineages);
+        // An unchanged file is not stored again, and may be a copy that was never synced.
+        FILE_NAMES.forEach(disk::syncFile);
       }
       List<Lineage> lineages = store.listEvidence();
       Map<Long, Set<String>> addresses = store.copyAddressesBySiteId();

@@ -121,6 +121,23 @@ class WitnessStoreTest {
   }
 
   @Test
+  void copiedFilesAreDurableOnceTheyAreLoaded() {
+    var disk = new MemoryDisk(new Random(0), () -> 0);
+    store.recordCommit(LOST);
+    store.recordGatewayOwners(Map.of(0, "acme"));
+    new WitnessFile(store, () -> disk, () -> 0).syncDisk();
+    disk.visitNames(name -> disk.copyUnsyncedFile(name, disk.readAll(name)));
+    new WitnessFile(new WitnessStore(), () -> disk, () -> 0).syncDisk();
+    var restarted = new WitnessStore();
+
+    disk.cutPower();
+    new WitnessFile(restarted, () -> disk, () -> 0).syncDisk();
+
+    assertEquals(List.of(LOST), restarted.getLineages());
+    assertEquals(Map.of(0, "acme"), restarted.getGatewayOwners());
+  }
+
+  @Test
   void keepsOrderOfEpochsWhenEarlierOneReturnsOrFileLoadsLate() {
     store.recordCommit(ROLLED_BACK);
     store.addEarlierLineages(List.of(COPIED, RESTORED));
