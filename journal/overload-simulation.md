@@ -12,7 +12,7 @@ TLS handshake, and progress was required under only one lasting fault.
 | Cost hooks in the production code | Not built: new code would cost nothing until it had a hook |
 | **Charge traffic in the simulated network** | No production change, and each added message or handshake has a cost |
 
-A duty cycle takes effect at once, and its thread runs again when `SimulatedCpu` has supplied the cost. Busy threads share a machine's cores equally. Handshakes queue on two threads
+A duty cycle takes effect at once, and its thread runs again when `SimulatedCpu` has supplied the cost. With `Simulation.enableThreadTime`, its clock and its sends also advance by the cost so far, which the tests of a relay's send window need. Busy threads share a machine's cores equally. Handshakes queue on two threads
 of each process, at the server and then at the client. One resumes only if the production `SSLEngine` has a peer host, as in the JDK.
 
 | Cost | Value | Source |

@@ -11,4 +11,16 @@ One participant thread also fell 2.9 s behind in the warm-up, and took 6 s to re
 
 **Fix.** None was attempted. Path compensation leaves about 1.5 ms of the target, which needs eleven workers and as many participant threads, beside the order path's twelve CPUs. Keys over UDP were only 12% faster.
 
-**Test.** None. The limit is CPU time, which does not pass in the simulation.
+**Test.** `LargeAudienceTest.deliversOnTimeWithOneWorker` is an expected failure, against the target of 1% late. It runs one of those six workers and its participants' thread in virtual time.
+A duty cycle used to take no time, so a worker measured no cost, and the send window stayed at its minimum. `Simulation.enableThreadTime` now advances a thread's clock with each write and read.
+A worker's write or read costs the 16 µs above, and a participant's [13 µs](../fanout-cost.md#threads-for-1000-participants). Each row is one seed, and all but the last two are tests.
+
+| 167 participants | Late | Spread p50 / p99, ms |
+|---|---|---|
+| One worker and one participant thread; the real run had 51% | **47%** | 2.9 / 3.6 |
+| Three of each | 0.01% | 1.1 / 1.4 |
+| One of each under `trusted_hold`, where the time of a write does not decide that of the delivery | 0 | 0.1 / 0.6 |
+| Two of each | 1.8% | 1.5 / 1.9 |
+| One of each, at the costs of the bare system calls: 9.2 and 1.8 µs | 6.5% | 1.6 / 2.0 |
+
+So the estimate of eleven workers was too low: twelve still miss the target in the model. Cheaper writes alone would not meet it either. The test does not assert the lead, which 230 batches cannot resolve to 100 µs.

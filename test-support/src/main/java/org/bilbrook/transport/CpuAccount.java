@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Charges the traffic of one {@link SimulatedNetwork} to its host's CPU. A duty cycle takes effect
- * at once, and its cost delays the next one.
+ * at once, except under {@link Simulation#enableThreadTime}, and its cost delays the next one.
  */
 final class CpuAccount implements SimulatedCpu.Task {
   /** What the threads of one host share. */

@@ -75,6 +75,8 @@ public final class Simulation {
   private int allocatedPortCount;
   private ObjIntConsumer<byte[]> replyMutator = (bytes, port) -> {};
   private long timeNs = START_TIME_NS;
+  private boolean hasThreadTime;
+  private @Nullable CpuAccount runningAccount;
 
   public Simulation(long seed) {
     this.seed = seed;
@@ -109,7 +111,12 @@ public final class Simulation {
   }
 
   public long getTimeNs() {
-    return timeNs;
+    return runningAccount == null ? timeNs : timeNs + runningAccount.getRemainingNs();
+  }
+
+  /** Advances the time within a duty cycle by the CPU time that has been charged to it so far. */
+  public void enableThreadTime() {
+    hasThreadTime = true;
   }
 
   /** Returns the seeded source, for tests that draw their faults from it. */
@@ -284,12 +291,14 @@ public final class Simulation {
     Collections.shuffle(networks, random);
     int workCount = 0;
     for (int i = 0; i < networks.size(); i++) {
+      runningAccount = hasThreadTime ? networks.get(i).getCpuAccount() : null;
       try {
         workCount += hasCpu(networks.get(i).getHost()) ? networks.get(i).runDutyCycle() : 0;
       } catch (Exception | AssertionError e) {
         throw new AssertionError(networks.get(i).getHost() + " failed " + describeState(), e);
       }
     }
+    runningAccount = null;
     timeNs += workCount > 0 ? Math.max(1, tickNs / BUSY_TICKS_PER_TICK) : tickNs;
   }
 
