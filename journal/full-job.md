@@ -130,3 +130,20 @@ shows what is left, while there is time to change it. Three runs of `full-scale.
   against a target of 2. Market time is read through the admin protocol.
 - **The spread target of 20 ms is missed** for 78 to 100% of the batches. Two runs failed for it, and in the others stalls explained nearly every miss.
 - One ingress sent no fragment for 125 ms in the second run, and the leader moved its 120 gateways. Two runs flagged two and three good clocks, in a warm-up, a fault or a stall.
+
+## In virtual time
+
+The missed targets have no expected-failure test, because the simulation shows them only where its host does. `FeedCapacityTest.keepsEdgeLiveWithNearlyHalfOfCpuTimeStolen` runs six forwarding edges, of which one has three workers and
+14 participants on 8 cores, at 73 MB/s. A byte costs what [the profile of these hosts](edge-cost.md#the-limit) gives: 1.37 ns in a participant, 0.74 in a worker and 3 in the tree thread. The tunnel and the rest take 1.4 cores.
+Steal time stops the whole host for up to 20 ms at a time. These runs of 5 s are from the test's first version, with one seed, and three for the last row.
+
+| Steal time | Cores that remain; that are used | Spread p50 / p99, ms |
+|---|---|---|
+| 26% | 4.5; 2.6 | 0.1 / 18 |
+| 36% | 3.7; 2.6 | 3.2 / 18 |
+| 43% | 3.2; 2.6 | 6.2 / 19 |
+| 47% | 2.8; 2.6 | 8 / 24 to 32 |
+
+- **The edge stays live at 91% of its remaining capacity.** From 50% of steal time on, the host has less than the 2.6 cores, and no logic could keep up. The real edges fell behind from 43%, so the model is slightly optimistic, or lacks a cause.
+- **The spread follows the length of the stalls,** which is the test's own constant. The promise assumes hosts with spare capacity.
+- **More workers were worse.** With 7 and 14 of them, at 47%, the spread's p50 was 0.2 and 0.4 s. The likely cause is that busy threads share the cores equally, which leaves the tree thread too little. That was not traced, or tried on real hosts.

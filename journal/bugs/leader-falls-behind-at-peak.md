@@ -12,5 +12,16 @@ Found in [the project's own benchmark runs](../../docs/reference/performance.md#
 
 With results, the p99 is now [no higher than without](../private-results.md#after-the-changes-of-050). Twice the peak rate without a fifth of each CPU still refuses 2 to 17%.
 
-**Test.** None. The limit is the CPU time of one thread, and virtual time does not pass while it computes.
+**Test.** No expected failure, because the simulation misses no target at the measured costs. `LeaderCapacityTest` runs the whole cluster in virtual time, with each order standing for 100. The replicas lose a fifth of their CPU time
+in stalls of 1 to 4 ms, and nothing may be refused or wait for over 100 ms. These figures are from one seed of its first version, which stalled each replica independently:
+
+| Orders a second | The sequencer's cost for an order | Refused | Outcome p50 / p99, ms |
+|---|---|---|---|
+| 4 million | 180 ns, [as on a real leader](../leader-merge-cost.md#what-stands-in-the-way) | 0 | 27 / 45 |
+| 4 million | 189 ns, the inverse of the 5.3 million that a real leader acknowledged | 0 | 34 / 90 |
+| 4 million | 200 ns, which is all of the remaining CPU time | 0 | 75 / 167 |
+| 2 million | 234 ns: 180, times the ratio of 2,000 gateways to 600 in `bin/leader-benchmark` | 0 | 18 / 32 |
+
+So the flow control sheds nothing while the thread has capacity. The real runs were within a tenth of that capacity, or waited for the benchmark's gateways. A test with a cost above 200 ns would fail whatever the
+service did, also after its code had become faster. The model has 30 gateways, and its scaled orders never fill a batch.
 The [simulation's costs](../overload-simulation.md) for batches of 2,000 gateways did not show it either: near the capacity, the slowest outcome took 81 and 90 ms against 57 and 58, and nothing was refused.

@@ -26,6 +26,8 @@ None.
 ## Test
 
 No expected-failure test, because the simulation shows no broken promise. A participant is promised an exact replay, and to become
-live again if it reads faster than the feed, but no rate. A lag that falls by 0.13 s a second meets that. The limit is CPU time:
-virtual time does not pass while a thread computes, and a test in real time would depend on the host.
-`CatchUpTest.catchesUpTogetherWithAllSpareCapacity` and `EdgeCatchUpTest` cover the logic.
+live again if it reads faster than the feed, but no rate. A lag that falls by 0.13 s a second meets that.
+
+`FeedCapacityTest.catchesUpAtCapacityOfSharedThreads` charges the costs above in virtual time: 1.25 ns a byte on a participant thread, and 0.9 on a worker. Eight participants on one thread then catch up at 1.13 times
+the feed's rate, as in the benchmark, and on two threads at 2.27. Both equal the threads' capacity, so the logic wastes none of it. A test that required twice the rate from one thread would only compare two of its own
+constants: it would fail whatever the relay and the client did, also after their code had become faster. `CatchUpTest.catchesUpTogetherWithAllSpareCapacity` and `EdgeCatchUpTest` cover limited links.
