@@ -53,6 +53,7 @@
     <field name="spreadTargetNs" id="4" type="int32"/>
     <field name="dataPort" id="5" type="uint16"/>
     <field name="isResultsOnly" id="6" type="uint8"/>
+    <field name="endBatchNumber" id="8" type="int64" description="The first batch that was not released at the reply. Absent from a relay of 0.4.0"/>
     <data name="endpoints" id="7" type="text" description="Lines of node, zone, host and port"/>
   </sbe:message>
   <sbe:message name="Reject" id="3" description="The last message on a connection">

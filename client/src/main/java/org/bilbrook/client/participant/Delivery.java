@@ -108,7 +108,7 @@ public final class Delivery {
 
   /**
    * Returns whether the relay sent this batch live, and the client now has every batch that was
-   * released when its start was located, and so every snapshot at which it starts.
+   * released when it started, and so every snapshot at which it starts.
    */
   public boolean isAtLiveEnd() {
     return releaseTimeNs != 0 && !hasInitialBacklog;

@@ -27,6 +27,9 @@ final class FeedHistory {
   /** The first batch that was not released when the start was located, or 0 if unknown. */
   private long locatedEndBatchNumber;
 
+  /** The first batch after the saved position, or 0 without one. */
+  private final long resumedBatchNumber;
+
   /** Whether the relay has stated that the next batch has a record before the start. */
   private boolean hasEarlierRecord;
 
@@ -45,6 +48,7 @@ final class FeedHistory {
     startSequence = settings.startSequence();
     nextSequence = startSequence;
     FeedPosition position = settings.startPosition();
+    resumedBatchNumber = position == null ? 0 : position.nextBatchNumber();
     if (position != null) {
       hasPredecessor = true;
       nextBatchNumber = position.nextBatchNumber();
@@ -54,8 +58,17 @@ final class FeedHistory {
     }
   }
 
-  /** Forgets the start's batch number from another epoch, and keeps its sequence number. */
-  void onLogon(long sessionEpoch) {
+  /**
+   * Forgets the start's batch number from another epoch, and keeps its sequence number.
+   *
+   * @param endBatchNumber the relay's first unreleased batch, or 0 if unknown
+   */
+  void onLogon(long sessionEpoch, long endBatchNumber) {
+    // A saved position is never located, so the logons before its first batch state the end.
+    if (hasPredecessor && nextBatchNumber == resumedBatchNumber) {
+      locatedEndBatchNumber = endBatchNumber;
+      locatedEpoch = sessionEpoch;
+    }
     if (!hasPredecessor && sessionEpoch != epoch) {
       epoch = sessionEpoch;
       nextBatchNumber = NOT_LOCATED;
@@ -90,7 +103,8 @@ final class FeedHistory {
   boolean hasInitialBacklog() {
     // After a restore, that batch number may be far beyond the end of the log.
     // A start that equals nextSequence is no backlog, since an empty topic starts at the live end.
-    return (nextBatchNumber < locatedEndBatchNumber && epoch == locatedEpoch)
+    return (nextBatchNumber < locatedEndBatchNumber
+            && (epoch == locatedEpoch || nextBatchNumber == resumedBatchNumber))
         || streams.hasStartAfter(nextSequence);
   }
 

@@ -169,7 +169,9 @@ final class RelayLink implements ConnectionHandler {
     } else if (templateId == LogonReplyDecoder.TEMPLATE_ID && pendingReplyCount > 0) {
       closeStoppedSession("another session has started");
       if (--pendingReplyCount == 0 && session != null) {
-        var reply = codec.wrapDecoder(new LogonReplyDecoder());
+        var reply =
+            codec.wrapDecoder(
+                new LogonReplyDecoder(), LogonReplyDecoder.endBatchNumberEncodingOffset());
         session.onLogonReply(reply, receiveTimeNs);
         observer.onEndpoints(FeedCodec.readField(reply::endpoints), receiveTimeNs);
       }

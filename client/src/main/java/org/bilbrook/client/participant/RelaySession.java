@@ -202,7 +202,8 @@ final class RelaySession {
     recordProgress(receiveTimeNs);
     relayClock.sendProgress(control, history.getNextBatchNumber(), receiveTimeNs);
     if (!isCandidate) {
-      history.onLogon(epoch);
+      boolean hasEnd = codec.hasField(LogonReplyDecoder.endBatchNumberEncodingOffset(), Long.BYTES);
+      history.onLogon(epoch, hasEnd ? reply.endBatchNumber() : 0);
       startStream();
     }
   }

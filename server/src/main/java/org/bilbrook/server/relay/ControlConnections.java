@@ -116,7 +116,11 @@ final class ControlConnections {
       control.session = session;
       sessions.add(session);
       countSession(control, session, 1);
-      session.writer.writeLogonReply(tickets, spool.getEpoch(), getEndpoints(control.firm));
+      session.writer.writeLogonReply(
+          tickets,
+          spool.getEpoch(),
+          spool.getReleasedBatchNumber() + 1,
+          getEndpoints(control.firm));
     }
   }
 

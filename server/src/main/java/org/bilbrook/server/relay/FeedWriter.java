@@ -79,7 +79,7 @@ final class FeedWriter {
     tagKey = SessionTagCipher.deriveKey(secret);
   }
 
-  void writeLogonReply(TicketAcceptor tickets, long epoch, String endpoints) {
+  void writeLogonReply(TicketAcceptor tickets, long epoch, long endBatchNumber, String endpoints) {
     byte[] ticket = tickets.issueTicket(control, connection -> data = connection);
     ticketRevocation = () -> tickets.revokeTicket(ticket);
     var reply = context.codec.startMessage(new LogonReplyEncoder());
@@ -90,6 +90,7 @@ final class FeedWriter {
         .spreadTargetNs((int) context.node.settings().spreadTargetNs())
         .dataPort(tickets.getPort())
         .isResultsOnly((short) (isResultsOnly ? 1 : 0))
+        .endBatchNumber(endBatchNumber)
         .endpoints(endpoints);
     context.codec.sendMessage(control::send, reply);
   }

@@ -61,6 +61,20 @@ class SnapshotStartTest {
     assertEquals(List.of(BATCH_COUNT), reader.batchCountsAtLiveEnd);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void resumedFeedIsLiveOnlyWithEveryBatchThatWasReleasedAtStart(int readBatchCount) {
+    FeedPosition position =
+        readFeed(SETTINGS.withStartAtLatestSnapshot(), SECOND_NS / 10)
+            .positions
+            .get(readBatchCount - 1);
+
+    Reader resumed = readFeed(SETTINGS.withStartPosition(position));
+
+    assertEquals(List.of(BATCH_COUNT - readBatchCount), resumed.batchCountsAtLiveState);
+    assertEquals(List.of(BATCH_COUNT - readBatchCount), resumed.batchCountsAtLiveEnd);
+  }
+
   @Test
   void resumedFeedHasSamePositions() {
     List<FeedPosition> positions = readFeed(SETTINGS.withStartAtLatestSnapshot()).positions;
@@ -127,12 +141,16 @@ class SnapshotStartTest {
   }
 
   private Reader readFeed(ParticipantSettings settings) {
+    return readFeed(settings, SECOND_NS);
+  }
+
+  private Reader readFeed(ParticipantSettings settings, long durationNs) {
     var reader = new Reader();
     SimulatedNetwork network = tree.simulation.createAnonymousNetwork("reader");
     var client =
         new ParticipantClient(tree.addFirm(), settings, network, new BatchDecryptor(), reader);
     network.addAgent(client);
-    tree.simulation.runFor(SECOND_NS);
+    tree.simulation.runFor(durationNs);
     network.close();
     return reader;
   }

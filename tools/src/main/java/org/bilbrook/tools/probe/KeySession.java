@@ -90,7 +90,9 @@ final class KeySession implements ConnectionHandler {
       Connection source, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
     switch (codec.readHeader(buffer, offset, length)) {
       case LogonReplyDecoder.TEMPLATE_ID ->
-          attachAndSubscribe(codec.wrapDecoder(new LogonReplyDecoder()));
+          attachAndSubscribe(
+              codec.wrapDecoder(
+                  new LogonReplyDecoder(), LogonReplyDecoder.endBatchNumberEncodingOffset()));
       case LocateReplyDecoder.TEMPLATE_ID ->
           subscribeAt(codec.wrapDecoder(new LocateReplyDecoder()).batchNumber());
       case KeyDecoder.TEMPLATE_ID -> keyListener.accept(codec.wrapDecoder(new KeyDecoder()));
