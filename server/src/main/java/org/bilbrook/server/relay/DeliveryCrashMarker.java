@@ -16,8 +16,10 @@ import org.bilbrook.log.storage.FileDisk;
  * number of them, so the loss is known only by the keys that are recorded around it.
  */
 public final class DeliveryCrashMarker {
-  private static final String RUNNING_NAME = "running";
-  private static final String SUFFIX = ".crash";
+  /** A marker's name is the number of its process's last segment, and one of these suffixes. */
+  private static final String RUNNING_SUFFIX = ".running";
+
+  private static final String CRASH_SUFFIX = ".crash";
 
   private DeliveryCrashMarker() {}
 
@@ -29,7 +31,7 @@ public final class DeliveryCrashMarker {
   public static List<DeliveryGap> listPossibleGaps(Path directory) throws IOException {
     List<Path> segments = DeliveryRecordReader.listSegments(directory);
     List<DeliveryGap> gaps = new ArrayList<>();
-    for (long number : listCrashedSegmentNumbers(directory)) {
+    for (long number : listCrashedSegmentNumbers(directory, segments)) {
       int count =
           (int)
               segments.stream().filter(it -> DeliveryRecordReader.getNumber(it) <= number).count();
@@ -52,41 +54,72 @@ public final class DeliveryCrashMarker {
 
   /** Records a crash of the previous process, if any, and the start of this one. */
   static void markStart(Path directory) throws IOException {
-    Path running = directory.resolve(RUNNING_NAME);
-    if (Files.exists(running)) {
-      List<Path> segments = DeliveryRecordReader.listSegments(directory);
-      long number = segments.isEmpty() ? 0 : DeliveryRecordReader.getNumber(segments.getLast());
-      Files.move(running, getMarker(directory, number), StandardCopyOption.ATOMIC_MOVE);
+    for (long number : listSegmentNumbers(directory, RUNNING_SUFFIX)) {
+      moveRunningMarker(directory, number, getMarker(directory, number, CRASH_SUFFIX));
     }
-    Files.write(running, new byte[0]);
+    List<Path> segments = DeliveryRecordReader.listSegments(directory);
+    long number = segments.isEmpty() ? 0 : DeliveryRecordReader.getNumber(segments.getLast());
+    Files.write(getMarker(directory, number, RUNNING_SUFFIX), new byte[0]);
     FileDisk.syncDirectory(directory);
+  }
+
+  /** Records that this process has created a segment. The caller syncs the directory. */
+  static void markSegment(Path directory, long segmentNumber) throws IOException {
+    for (long number : listSegmentNumbers(directory, RUNNING_SUFFIX)) {
+      moveRunningMarker(directory, number, getMarker(directory, segmentNumber, RUNNING_SUFFIX));
+    }
   }
 
   /** Records that every entry is written, or lies in a stored gap. */
   static void markCleanStop(Path directory) throws IOException {
-    Files.deleteIfExists(directory.resolve(RUNNING_NAME));
+    for (long number : listSegmentNumbers(directory, RUNNING_SUFFIX)) {
+      Files.deleteIfExists(getMarker(directory, number, RUNNING_SUFFIX));
+    }
   }
 
   /** Deletes the markers that follow no segment above {@code segmentNumber}. */
   static void deleteMarkers(Path directory, long segmentNumber) throws IOException {
-    for (long number : listCrashedSegmentNumbers(directory)) {
+    for (long number : listSegmentNumbers(directory, CRASH_SUFFIX)) {
       if (number <= segmentNumber) {
-        Files.deleteIfExists(getMarker(directory, number));
+        Files.deleteIfExists(getMarker(directory, number, CRASH_SUFFIX));
       }
     }
   }
 
-  private static Path getMarker(Path directory, long segmentNumber) {
-    return directory.resolve(String.format(Locale.ROOT, "%012d", segmentNumber) + SUFFIX);
+  private static void moveRunningMarker(Path directory, long segmentNumber, Path target)
+      throws IOException {
+    Files.move(
+        getMarker(directory, segmentNumber, RUNNING_SUFFIX),
+        target,
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private static List<Long> listCrashedSegmentNumbers(Path directory) throws IOException {
+  private static Path getMarker(Path directory, long segmentNumber, String suffix) {
+    return directory.resolve(String.format(Locale.ROOT, "%012d", segmentNumber) + suffix);
+  }
+
+  /** A relay of 0.4.0 ignores the markers, so its segments can follow that of a crashed process. */
+  private static List<Long> listCrashedSegmentNumbers(Path directory, List<Path> segments)
+      throws IOException {
+    long lastNumber =
+        segments.stream()
+            .filter(it -> it.toFile().length() > 0)
+            .mapToLong(DeliveryRecordReader::getNumber)
+            .max()
+            .orElse(0);
+    return Stream.concat(
+            listSegmentNumbers(directory, RUNNING_SUFFIX).stream().filter(it -> it < lastNumber),
+            listSegmentNumbers(directory, CRASH_SUFFIX).stream())
+        .sorted()
+        .toList();
+  }
+
+  private static List<Long> listSegmentNumbers(Path directory, String suffix) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .map(file -> String.valueOf(file.getFileName()))
-          .filter(name -> name.matches("\\d{12}\\" + SUFFIX))
-          .map(name -> Long.parseLong(name.replace(SUFFIX, "")))
-          .sorted()
+          .filter(name -> name.matches("\\d{12}\\" + suffix))
+          .map(name -> Long.parseLong(name.replace(suffix, "")))
           .toList();
     }
   }

@@ -167,7 +167,10 @@ final class DeliveryRecordWriter implements Agent {
     try {
       if (segment == null || segment.position() >= segmentLength) {
         closeSegment();
-        segment = createSegment();
+        long number = prepareNextSegment();
+        segment =
+            FileChannel.open(DeliveryRecordReader.getSegment(directory, number), CREATE_NEW, WRITE);
+        DeliveryCrashMarker.markSegment(directory, number);
         FileDisk.syncDirectory(directory);
       }
       appendNewNames(firms);
@@ -259,7 +262,8 @@ final class DeliveryRecordWriter implements Agent {
     pendingLength += Integer.BYTES + length;
   }
 
-  private FileChannel createSegment() throws IOException {
+  /** Deletes the segments beyond the limit, and returns the number of the next one. */
+  private long prepareNextSegment() throws IOException {
     FileDisk.createDirectory(directory);
     List<Path> segments = DeliveryRecordReader.listSegments(directory);
     long number = segments.isEmpty() ? 1 : DeliveryRecordReader.getNumber(segments.getLast()) + 1;
@@ -276,7 +280,7 @@ final class DeliveryRecordWriter implements Agent {
         DeliveryCrashMarker.deleteMarkers(directory, deletedNumber);
       }
     }
-    return FileChannel.open(DeliveryRecordReader.getSegment(directory, number), CREATE_NEW, WRITE);
+    return number;
   }
 
   private void closeSegment() {

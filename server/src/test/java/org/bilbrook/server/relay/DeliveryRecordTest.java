@@ -304,10 +304,34 @@ class DeliveryRecordTest {
     crashed.onClose();
   }
 
+  /** A relay of 0.4.0 writes segments, and ignores the markers. */
+  @Test
+  void namesBatchesAroundCrashThatPrecedesDowngrade(@TempDir Path otherDirectory)
+      throws IOException {
+    DeliveryRecordWriter crashed = startWriterWithKey(20);
+    crashed.doWork();
+    startWriterWithKey(otherDirectory, 900, 950).onClose();
+    Files.copy(
+        DeliveryRecordReader.getSegment(otherDirectory, 1),
+        DeliveryRecordReader.getSegment(directory, 2));
+    List<DeliveryGap> expectedGaps = List.of(new DeliveryGap(21, 899));
+    assertEquals(expectedGaps, DeliveryCrashMarker.listPossibleGaps(directory));
+
+    startWriterWithKey(2000).onClose();
+
+    assertEquals(expectedGaps, DeliveryCrashMarker.listPossibleGaps(directory));
+    crashed.onClose();
+  }
+
   private DeliveryRecordWriter startWriterWithKey(long... batchNumbers) {
+    return startWriterWithKey(directory, batchNumbers);
+  }
+
+  private DeliveryRecordWriter startWriterWithKey(Path recordDirectory, long... batchNumbers) {
     var recorder = new DeliveryRecorder();
     var writer =
-        new DeliveryRecordWriter(directory, 1 << 30, List.of(recorder), () -> registry, () -> 0);
+        new DeliveryRecordWriter(
+            recordDirectory, 1 << 30, List.of(recorder), () -> registry, () -> 0);
     writer.onStart();
     for (long batchNumber : batchNumbers) {
       recorder.startBatch(batchNumber, 1);
