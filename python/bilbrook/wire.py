@@ -271,6 +271,9 @@ class Connection:
                     duplicate = TimestampingSocket(duplicate, socket_times)
                 reader = PeekingReader(duplicate)
                 writer = await reader.open_writer()
+            elif not is_selector_loop:
+                # Below its high-water mark, uvloop defers a write to the end of the iteration.
+                writer.transport.set_write_buffer_limits(0)
             if context:
                 await writer.start_tls(context)
         if tls:

@@ -29,6 +29,7 @@ class EchoCountingIngress(threading.Thread):
     def __init__(self, key_file: Path, padding_length: int) -> None:
         super().__init__(daemon=True)
         self.echo_count = 0
+        self.received_orders = threading.Semaphore(0)
         self.listener = socket.create_server(("127.0.0.1", 0))
         self._padding_length = padding_length
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -55,6 +56,7 @@ class EchoCountingIngress(threading.Thread):
         for sequence in range(first_sequence, first_sequence + order_count):
             block = struct.pack("<HHiqqqiH", 0, 0, 1, sequence, 0, sequence, 1000, 0)
             self._send_message(messages.OUTCOMES, data=block)
+            self.received_orders.release()
         if echo_ns == self.echo_count:
             self.echo_count += 1
             self._send_message(UNKNOWN_TEMPLATE_ID, data=bytes(self._padding_length))
@@ -68,16 +70,22 @@ class EchoCountingIngress(threading.Thread):
         self._stream.sendall(encode_message(messages.SCHEMA_ID, template_id, block, data))
 
 
-@pytest.mark.parametrize("padding_length", [0, 300_000])
-def test_loop_without_await_echoes_new_timestamps(tmp_path: Path, padding_length: int) -> None:
-    """`padding_length` stands for a backlog of outcomes above asyncio's default buffer limit."""
-    certificate = create_certificate("a", tmp_path / "node.pem")
-    ingress = EchoCountingIngress(tmp_path / "node.pem", padding_length)
+def create_ingress(directory: Path, padding_length: int) -> tuple[EchoCountingIngress, mock.Mock]:
+    """Returns an ingress that is not started, and credentials for it."""
+    certificate = create_certificate("a", directory / "node.pem")
+    ingress = EchoCountingIngress(directory / "node.pem", padding_length)
     endpoint = Endpoint(node="a", host="127.0.0.1", port=ingress.listener.getsockname()[1])
     credentials = mock.Mock(
         firm="acme", token="t0", gateway_ids=[0], ingresses=[endpoint], ca_certificate=certificate
     )
     credentials.create_tls_context.return_value = Credentials.create_tls_context(credentials)
+    return ingress, credentials
+
+
+@pytest.mark.parametrize("padding_length", [0, 300_000])
+def test_loop_without_await_echoes_new_timestamps(tmp_path: Path, padding_length: int) -> None:
+    """`padding_length` stands for a backlog of outcomes above asyncio's default buffer limit."""
+    ingress, credentials = create_ingress(tmp_path, padding_length)
     outcomes: list[Outcome] = []
 
     async def submit_orders() -> None:
@@ -96,3 +104,22 @@ def test_loop_without_await_echoes_new_timestamps(tmp_path: Path, padding_length
     with ingress.listener:
         ingress.start()
         asyncio.run(submit_orders())
+
+
+@pytest.mark.parametrize("loop_module", ["asyncio", "uvloop"])
+def test_flush_sends_without_await(tmp_path: Path, loop_module: str) -> None:
+    ingress, credentials = create_ingress(tmp_path, 0)
+
+    async def submit_orders() -> None:
+        async with Gateway(credentials) as gateway:
+            futures = []
+            for _ in range(3):
+                futures.append(gateway.submit(b"order"))
+                gateway.flush()
+                assert ingress.received_orders.acquire(timeout=TEST_TIMEOUT_S)
+            await asyncio.wait_for(asyncio.gather(*futures), TEST_TIMEOUT_S)
+
+    with ingress.listener:
+        run_loop = pytest.importorskip(loop_module).run
+        ingress.start()
+        run_loop(submit_orders())
