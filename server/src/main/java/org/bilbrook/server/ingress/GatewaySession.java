@@ -39,6 +39,9 @@ final class GatewaySession {
   boolean isEstablished;
   boolean isMoveRequested;
 
+  /** Whether a leader has listed the pending session at a resumption, and so awaits its end. */
+  boolean isListedByLeader;
+
   /** Whether the session has ended. Its connection may since be a standby or have a new session. */
   boolean isRemoved;
 

@@ -288,6 +288,7 @@ final class SessionTable {
         });
     for (GatewaySession session : List.copyOf(sessions)) {
       if (!session.isEstablished) {
+        session.isListedByLeader = loggedGatewayIdsBySession.containsKey(session.sessionId);
         requestLogon(session, nowNs);
       } else if (!loggedGatewayIdsBySession.containsKey(session.sessionId)) {
         closeSession(session, CloseReason.EVICTED, nowNs);
@@ -434,7 +435,7 @@ final class SessionTable {
       session.limits.endSession(session.nextGatewaySequence);
       reportConfirmation(session);
     }
-    if (session.isEstablished || session.cancelsOnDisconnect) {
+    if (session.isEstablished || session.isListedByLeader || session.cancelsOnDisconnect) {
       admission.reportDisconnect(
           session.gatewayId, session.sessionId, heldTimeNs, leader.getNowNs());
     }

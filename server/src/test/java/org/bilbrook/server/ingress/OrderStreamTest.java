@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A client's orders form one stream across its sessions. Durations are virtual. */
 class OrderStreamTest {
   private static final int RAW_GATEWAY_ID = 10;
-  private static final long INSTANCE_ID = 77;
 
   private final OrderEntryFixture fixture = new OrderEntryFixture(2);
 
@@ -186,12 +185,7 @@ class OrderStreamTest {
   }
 
   private RawGateway logOnRawGateway(String ingressHost, int attempt) {
-    var gateway = new RawGateway(fixture, ingressHost);
-    gateway.gatewayId = RAW_GATEWAY_ID;
-    gateway.sendMessage(
-        RawGateway.createLogon(RAW_GATEWAY_ID, INSTANCE_ID)
-            .putLong(16, attempt)
-            .put(26, (byte) (attempt > 1 ? 1 : 0)));
+    var gateway = new RawGateway(fixture, ingressHost).sendLogon(RAW_GATEWAY_ID, attempt);
     fixture.runUntil(() -> gateway.nextGatewaySequence > 0);
     assertEquals(attempt > 1, gateway.canSkip);
     return gateway;

@@ -112,6 +112,14 @@ final class RawGateway implements ConnectionHandler {
     return this;
   }
 
+  /** Sends a logon of one fixed client instance, without waiting for the reply. */
+  RawGateway sendLogon(int gatewayId, int attempt) {
+    this.gatewayId = gatewayId;
+    sendMessage(
+        createLogon(gatewayId, 77).putLong(16, attempt).put(26, (byte) (attempt > 1 ? 1 : 0)));
+    return this;
+  }
+
   void sendMessage(ByteBuffer message) {
     connection.send(new UnsafeBuffer(message), 0, message.limit());
   }

@@ -131,6 +131,7 @@ final class LogonProcessor {
     int gatewayId = request.gatewayId();
     boolean isSameInstance = previous.clientInstanceId() == request.clientInstanceId();
     sessions.getPublishers().recordLogon(gatewayId);
+    sessions.getEnds().renewLease(gatewayId);
     boolean hasOrders = request.isReconnect() && !request.isPublisher();
     // The horizon may pass this floor only once the source has closed the same slots.
     long floorNs = outages.getFloorNs();

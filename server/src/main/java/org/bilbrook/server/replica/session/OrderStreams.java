@@ -226,7 +226,7 @@ final class OrderStreams {
         closePredecessor(id);
         sendClose(
             sessions.getSource(session.sourceId()), id, session.sessionId(), CloseReason.EVICTED);
-        continueSession(id, session.revertToPredecessor().toDisconnected());
+        revertMove(id);
         overlap.source.recordInterruptedMove();
       } else if (overlap.ageNs > timeoutNs) {
         closePredecessor(id);
@@ -280,8 +280,7 @@ final class OrderStreams {
         && !overlap.isCloseRequested
         && overlap.getBufferedLength() == 0) {
       // The client has abandoned its move, and still uses the predecessor.
-      continueSession(gatewayId, session.revertToPredecessor());
-      dispatcher.rewindGateway(gatewayId);
+      revertMove(gatewayId);
       return;
     }
     if (overlap == null && sessions.getPublishers().isPublisher(gatewayId)) {
@@ -289,11 +288,18 @@ final class OrderStreams {
       closeSession(gatewayId, CloseReason.STALE);
       return;
     }
+    // A worker that never received the acceptance sends no HANDOVER_END.
+    hold.remove(gatewayId);
     disconnectedGatewayIds.set(gatewayId);
     heldTimesNs[gatewayId] = run.baseStampNs();
     if (session.endState() == Session.EndState.CONNECTED) {
       sessions.setSession(gatewayId, session.toDisconnected());
     }
+  }
+
+  private void revertMove(int gatewayId) {
+    continueSession(gatewayId, sessions.getSession(gatewayId).revertToPredecessor());
+    dispatcher.rewindGateway(gatewayId);
   }
 
   /** Ignores a run of any earlier session. */

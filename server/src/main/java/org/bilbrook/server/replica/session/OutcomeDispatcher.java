@@ -56,7 +56,8 @@ public final class OutcomeDispatcher {
    */
   void rewindGateway(int gatewayId, LongConsumer preamble) {
     rewindGateway(gatewayId);
-    preambles.put(gatewayId, preamble);
+    // Each logon needs its acceptance, since a worker answers it if the session has ended.
+    preambles.merge(gatewayId, preamble, LongConsumer::andThen);
   }
 
   public void dispatchOutcomes(long releasedBatchNumber) {

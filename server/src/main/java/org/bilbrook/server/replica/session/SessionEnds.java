@@ -21,10 +21,9 @@ final class SessionEnds {
 
   void updateSession(int gatewayId, Session session) {
     leasedGatewayIds.set(gatewayId, session.endState() != Session.EndState.NONE);
-    if (session.endState() != Session.EndState.DISCONNECTED) {
+    if (session.endState() == Session.EndState.NONE) {
       renewLease(gatewayId);
-      renewalNumbers[gatewayId] =
-          session.endState() == Session.EndState.NONE ? 0 : renewalNumbers[gatewayId];
+      renewalNumbers[gatewayId] = 0;
     }
   }
 
@@ -80,7 +79,7 @@ final class SessionEnds {
     return expiredGatewayIds.nextSetBit(firstGatewayId);
   }
 
-  private void renewLease(int gatewayId) {
+  void renewLease(int gatewayId) {
     usedTimesNs[gatewayId] = 0;
     expiredGatewayIds.clear(gatewayId);
   }

@@ -123,9 +123,13 @@ public record Session(
     return withIdentity(toPredecessor());
   }
 
-  /** Returns the client's state with the predecessor as its only session. */
+  /**
+   * Returns the client's state with the predecessor as its only session. That is connected until
+   * its worker reports otherwise, because a link or a leader can lose the message that closes it.
+   */
   public Session revertToPredecessor() {
-    return withIdentity(predecessor);
+    return withIdentity(predecessor)
+        .withEndState(endState == EndState.NONE ? EndState.NONE : EndState.CONNECTED);
   }
 
   private Session withIdentity(Predecessor identity) {
