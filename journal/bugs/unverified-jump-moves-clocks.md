@@ -14,12 +14,29 @@ Holding every new session until a probe returns was rejected: it would leave a w
 
 **Cost.** A clock that really jumps, or is first seen, during a loss of time probes stays uncorrected until they return. Its declared bounds cover the error.
 
-**What remains.**
+## The node's correction of the jump
 
-- A session holds its correction at most once in 800 ms, so that a firm cannot keep it by jumping. A second jump within that time is corrected and flagged.
-- A logon within 100 ms of the last answer, on a worker whose other sessions show no jump, is not held.
-- With the fix, the tester's script ran twice on an overloaded host, with two jumps each. In each run one of the ingress's four clocks was moved by 1.2 to 1.7 ms, for up to 0.4 s, and flagged for 1.5 s.
-  In three of three runs of another model tester, with no time probe for 3.5 s, two to four clocks were flagged, and moved by up to 3.1 ms for up to 0.7 s. Neither was traced.
-  No order left its declared bound. The cause was not traced.
+**Symptom.** With no time probe for 3.5 s, two to four clocks were still flagged, and moved by up to 3.1 ms for up to 0.7 s, in three of three runs of a model tester.
 
-**Tests.** `UnverifiedJumpTest` and `LostMarketTimeTest.flagsNoClockThatLogsOnDuringUnverifiedJump`, of which eight cases failed before. `secondJumpNeitherFlagsNorMovesClock` is an expected failure.
+**Cause.** The hold kept only the correction, while the filters went on learning from the wrong market time. The recorded probes of two such runs showed:
+
+| Sessions | What they learned |
+|---|---|
+| Those that logged on during the jump | Their baseline included it. The node's step back was then their own slew, until they could vote 0.8 s later |
+| Those that voted for the jump, and left before the step | The common offset kept the jump, unconfirmed. Seconds later its limit pulled it back, which every new session took for a slew of up to 445 µs |
+
+**Fix.** `JumpHold` keeps transits out of the filter while a jump or a logon is unverified, and while [the node corrects its time](wider-node-bound-admits-false-shift.md). The filter then sees only the net movement.
+Overdue time probes also lift the limit of one hold in 800 ms, because no firm can cause them.
+
+On real processes of a busy host, the tester's script flagged clocks in 3 of 7 runs before, and in none of 6 afterwards. No correction then exceeded 8 µs.
+
+**Cost.** A jump of a gateway's own raw clock is corrected up to 100 ms after its verification, instead of after the jump.
+
+## What remains
+
+Both cases need time probes that are lost, but for under 100 ms so far.
+
+- A session holds its correction at most once in 800 ms. A second jump within that time is corrected and flagged. Without the limit, a firm that jumps in every round trip of the time probes would never be corrected.
+- A logon on a worker whose other sessions show no jump is not held.
+
+**Tests.** `UnverifiedJumpTest` and `LostMarketTimeTest.flagsNoClockThatLogsOnDuringUnverifiedJump`, of which eight cases failed before. `flagsNoClockAfterJumpsInLongLossesOfTimeProbes` failed in two of four cases before the second fix. `secondJumpNeitherFlagsNorMovesClock` is an expected failure.

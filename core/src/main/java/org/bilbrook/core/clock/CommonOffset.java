@@ -93,6 +93,14 @@ final class CommonOffset {
   }
 
   /**
+   * Ends a block in which the node was correcting its market time, so that no firm could vote. The
+   * limits do not expire meanwhile, because the next vote can reverse an earlier one.
+   */
+  void skipBlock(double boundNs) {
+    recentBoundNs = Math.max(boundNs, recentBoundNs);
+  }
+
+  /**
    * Ends a block, and returns the movement that it adds to the offset.
    *
    * @param voteNs the slew on which the block's {@code voterCount} firms agree

@@ -26,12 +26,6 @@ public final class GatewayClockEstimator {
   /** The one-way delay is the least of the last one to two of these periods. */
   private static final long DELAY_PERIOD_NS = 1_000_000_000;
 
-  /** After a jump, the worker's firms show within this many blocks whether they share it. */
-  private static final int JUMP_HOLD_BLOCK_COUNT = 2;
-
-  /** A gateway that jumps more often cannot keep its correction again. */
-  private static final int MIN_JUMP_INTERVAL_BLOCK_COUNT = 16;
-
   final int firmId;
   final OffsetEstimator estimator;
 
@@ -58,10 +52,6 @@ public final class GatewayClockEstimator {
   private long correctionNs;
   private long boundNs;
   private double errorNs;
-  private long jumpBlockNumber = -MIN_JUMP_INTERVAL_BLOCK_COUNT;
-
-  /** Pending while the last jump can be this node's. */
-  private final JumpVerification jumpVerification = new JumpVerification();
 
   // The offsets that the clock can have had when the first order of the next frame was stamped.
   private double earlierMinOffsetNs = Double.POSITIVE_INFINITY;
@@ -136,14 +126,8 @@ public final class GatewayClockEstimator {
     worker.recordProbe(this);
     estimator.addProbe(probe, receiveTimeNs, marketBoundNs);
     boolean isFirstProbe = estimator.getProbeCount() == 1;
-    if (estimator.hasJumped() && blockNumber - jumpBlockNumber >= MIN_JUMP_INTERVAL_BLOCK_COUNT) {
-      jumpBlockNumber = blockNumber;
-      jumpVerification.startWaiting(worker.recordJump(nowNs), worker.getVerifiedTimeNs());
-    }
-    jumpVerification.recordVerifiedTime(worker.getVerifiedTimeNs(), nowNs);
-    boolean isJumpUnverified =
-        blockNumber - jumpBlockNumber < JUMP_HOLD_BLOCK_COUNT || jumpVerification.isPending();
-    boolean isMarketTimeSuspect = isJumpUnverified || !estimator.isLogonVerified();
+    boolean isJumpUnverified = estimator.jumpHold.isJumpUnverified();
+    boolean isMarketTimeSuspect = isJumpUnverified || !estimator.jumpHold.isLogonVerified();
     degradation.addProbe(estimator, nowNs, worker.getFit().isFitted() && !isMarketTimeSuspect);
     backdating.closeDueInterval(nowNs);
     status = classifyClock(probe, marketBoundNs);

@@ -41,6 +41,7 @@ final class OffsetEstimator {
 
   final JitterModel jitter = new JitterModel();
   final ReadingTracker readings = new ReadingTracker(jitter);
+  final JumpHold jumpHold;
 
   private final OffsetFilter filter = new OffsetFilter();
   private final Baseline baseline = new Baseline();
@@ -50,14 +51,16 @@ final class OffsetEstimator {
   private final ConfirmedError confirmedError = new ConfirmedError();
   private final CausalBracket bracket = new CausalBracket(CausalBracket.MAX_RATE_ERROR);
   private final CausalBracket slewProofBracket = new CausalBracket(CausalBracket.MAX_SLEW_RATE);
-  private final JumpVerification logonVerification = new JumpVerification();
   private final int gatewayId;
   private final WorkerClocks worker;
 
   private MarketFit fit = MarketFit.NONE;
   private long probeCount;
   private boolean isRaw;
-  private boolean hasJumped;
+
+  /** Whether the filter has yet to apply a jump. */
+  private boolean isJumpPending;
+
   private boolean hasBlockJumped;
   private boolean hasNewBlock;
   private int stepCount;
@@ -119,6 +122,7 @@ final class OffsetEstimator {
   OffsetEstimator(int gatewayId, WorkerClocks worker) {
     this.gatewayId = gatewayId;
     this.worker = worker;
+    jumpHold = new JumpHold(worker);
     baselineErrorNs = (double) worker.getFit().getCommonShiftNs();
   }
 
@@ -146,14 +150,12 @@ final class OffsetEstimator {
     double previousKnownNs = steps.getSumNs() - (double) fit.getCommonShiftNs();
     if (probeCount++ == 0) {
       baselineId = receiveTimeNs;
-      logonVerification.startWaiting(
-          worker.computeLogonVerifiedTimeNs(receiveTimeNs), worker.getVerifiedTimeNs());
+      jumpHold.recordLogon(receiveTimeNs);
       originNs = probe.getReadingNs() - baseNs;
       firstDifferenceNs = probe.getReadingNs() - probe.getMonotonicNs();
     } else {
       advanceTime(probe, baseNs, receiveTimeNs);
     }
-    logonVerification.recordVerifiedTime(worker.getVerifiedTimeNs(), receiveTimeNs);
     previousBaseNs = baseNs;
     previousReadingNs = probe.getReadingNs();
     addTransits(probe, baseNs + originNs, receiveTimeNs);
@@ -233,7 +235,7 @@ final class OffsetEstimator {
       }
       hasEarlyDrift |= baseline.isForming() && Math.abs(estimateSlewNs()) > MIN_JUMP_NS;
     }
-    if (fit.isFitted() && isLogonVerified()) {
+    if (fit.isFitted() && jumpHold.isLogonVerified()) {
       inheritedShiftNs =
           inherited.inferShiftNs(
               baseline.getOffsetNs() - absorbedShiftNs + settledCommonErrorNs,
@@ -247,18 +249,6 @@ final class OffsetEstimator {
   /** Returns the number of probes with an echo. */
   long getProbeCount() {
     return probeCount;
-  }
-
-  /**
-   * Returns whether the last probe indicates a jump of market time, or of all the host's clocks.
-   */
-  boolean hasJumped() {
-    return hasJumped;
-  }
-
-  /** Returns false while there is a sign that market time has jumped before the first probe. */
-  boolean isLogonVerified() {
-    return !logonVerification.isPending();
   }
 
   /** Returns whether the offset from market time can refute a report. */
@@ -365,7 +355,7 @@ final class OffsetEstimator {
 
   /** Returns what the next session inherits. */
   KnownError createKnownError() {
-    if (!isSettled() || !fit.isFitted() || !isLogonVerified()) {
+    if (!isSettled() || !fit.isFitted() || !jumpHold.isLogonVerified()) {
       return inherited;
     }
     return baseline.getSuspectedQueueNs() > 0 || isInheritedFaultKept()
@@ -441,7 +431,7 @@ final class OffsetEstimator {
     // A step in the first readings inflates the jitter, so the tracked offset follows it gradually.
     boolean isBeyondJitter = Math.abs(localOffsetNs) > 2 * jitter.getExtentNs();
     hasEarlyStep |= steps.getSumNs() != 0 || (steps.hasPossibleStep() && isBeyondJitter);
-    if (!steps.hasPossibleStep()) {
+    if (!steps.hasPossibleStep() && jumpHold.areTransitsUsable()) {
       double offsetNs = localOffsetNs - worker.getCommonOffsetNs();
       preStepOffset.addBracket(
           offsetNs - (double) (receiveTimeNs - remoteNs),
@@ -571,7 +561,7 @@ final class OffsetEstimator {
     double uplinkNs = (double) (receiveTimeNs - remoteNs);
     double downlinkNs = computeDownlinkNs(probe, remoteNs);
     slewProofBracket.addProbe(timeNs, uplinkNs, downlinkNs, heldNs);
-    hasJumped = bracket.addProbe(timeNs, uplinkNs, downlinkNs, heldNs) > MIN_JUMP_NS;
+    boolean hasJumped = bracket.addProbe(timeNs, uplinkNs, downlinkNs, heldNs) > MIN_JUMP_NS;
     // A jump that is shorter than the round trip leaves the bracket intact, but not its middle.
     double middleNs = filter.getOffsetNs(timeNs) + filter.getAsymmetryNs();
     boolean isMiddleExcluded =
@@ -580,10 +570,19 @@ final class OffsetEstimator {
     double delayChangeNs = (uplinkNs + downlinkNs) / 2 - filter.getDelayNs();
     boolean isJumpMeasured =
         hasJumped || (isMiddleExcluded && Math.abs(delayChangeNs) < filter.getDelayNs() / 8);
-    hasJumped |= isMiddleExcluded;
+    jumpHold.addProbe(hasJumped || isMiddleExcluded, receiveTimeNs);
     if (isJumpMeasured) {
       bracket.restartFromProbe();
       slewProofBracket.restartFromProbe();
+      isJumpPending = true;
+    }
+    if (!jumpHold.areTransitsUsable()) {
+      filter.clearBlock();
+      echoNs = probe.getEchoNs();
+      return;
+    }
+    if (isJumpPending) {
+      isJumpPending = false;
       hasBlockJumped = true;
       filter.applyJump(uplinkNs, downlinkNs, timeNs);
       echoNs = probe.getEchoNs();

@@ -147,6 +147,12 @@ final class OffsetFilter {
     return true;
   }
 
+  /** Discards the transits of the open block. */
+  void clearBlock() {
+    uplink.clearTransit();
+    downlink.clearTransit();
+  }
+
   long getBlockCount() {
     return blockCount;
   }
@@ -284,10 +290,5 @@ final class OffsetFilter {
               ? ALTERNATIVE_RETENTION * alternative.weight / best.weight
               : 0;
     }
-  }
-
-  private void clearBlock() {
-    uplink.clearTransit();
-    downlink.clearTransit();
   }
 }

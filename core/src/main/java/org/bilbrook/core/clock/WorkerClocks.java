@@ -48,6 +48,7 @@ public final class WorkerClocks {
   private long minVerifiedTimeNs = Long.MIN_VALUE;
 
   private final CommonOffset commonOffset = new CommonOffset();
+  private final NodeCorrection nodeCorrection = new NodeCorrection();
   private boolean hasPeers;
   private long blockStartNs;
   private long blockNumber;
@@ -123,6 +124,11 @@ public final class WorkerClocks {
     verifiedTimeNs = newVerifiedTimeNs;
   }
 
+  /** Sets how far this node may be about to move its market time. Call it before each probe. */
+  public void setPendingCorrectionNs(long correctionNs) {
+    nodeCorrection.recordError(correctionNs);
+  }
+
   /**
    * Returns the verified time that rules out a jump before {@code marketTimeNs}. After a backward
    * jump, the current {@code verifiedTimeNs} can be later than that.
@@ -165,15 +171,28 @@ public final class WorkerClocks {
 
   /**
    * Returns a limit on a recent movement that the firms share. It can be a jump of market time that
-   * is too small for the node to detect, and that the node has yet to correct.
+   * is too small for the node to detect, and that the node has yet to correct. While the node
+   * corrects a larger one, no firm votes, so the limit includes that correction.
    */
   double getRecentMovementNs() {
-    return 2 * commonOffset.getRecentMovementNs();
+    return 2 * commonOffset.getRecentMovementNs() + (double) nodeCorrection.getMaxErrorNs();
   }
 
   /** Returns whether several firms voted in the last block. */
   boolean hasPeers() {
     return hasPeers;
+  }
+
+  long getBlockNumber() {
+    return blockNumber;
+  }
+
+  boolean isMarketTimeBeingCorrected() {
+    return nodeCorrection.isActive();
+  }
+
+  boolean isVerificationOverdue(long marketTimeNs) {
+    return verifiedTimeNs < marketTimeNs - MAX_VERIFICATION_AGE_NS;
   }
 
   long getVerifiedTimeNs() {
@@ -191,7 +210,7 @@ public final class WorkerClocks {
    * jump, so it awaits that of another session's jump, or the answer to an overdue time probe.
    */
   long computeLogonVerifiedTimeNs(long marketTimeNs) {
-    return verifiedTimeNs < marketTimeNs - MAX_VERIFICATION_AGE_NS
+    return isVerificationOverdue(marketTimeNs)
         ? marketTimeNs
         : Math.min(minVerifiedTimeNs, computeMinVerifiedTimeNs(marketTimeNs, verifiedTimeNs));
   }
@@ -218,6 +237,17 @@ public final class WorkerClocks {
   }
 
   private void closeBlock(long marketTimeNs, long marketBoundNs) {
+    if (nodeCorrection.isActive()) {
+      commonOffset.skipBlock((double) marketBoundNs);
+    } else {
+      updateBaselines(marketTimeNs, marketBoundNs);
+    }
+    activeEstimators.clear();
+    nodeCorrection.closeBlock();
+    blockNumber++;
+  }
+
+  private void updateBaselines(long marketTimeNs, long marketBoundNs) {
     for (int index = 0; index < activeEstimators.size(); index++) {
       GatewayClockEstimator gateway = activeEstimators.get(index);
       if (gateway.estimator.closeBlock() && !votedFirmIds.get(gateway.firmId)) {
@@ -238,8 +268,6 @@ public final class WorkerClocks {
     for (int index = 0; index < activeEstimators.size(); index++) {
       activeEstimators.get(index).estimator.updateBaseline(peerDeviationNs, movementNs);
     }
-    activeEstimators.clear();
     votedFirmIds.clear();
-    blockNumber++;
   }
 }

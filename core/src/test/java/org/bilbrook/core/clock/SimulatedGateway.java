@@ -68,6 +68,9 @@ final class SimulatedGateway {
 
   long nodeBoundNs;
 
+  /** The part of that error which the ingress knows of, and is correcting. */
+  long nodeCorrectionNs;
+
   /** Statuses and statistics of the orders since {@link #clearStatistics()}. */
   final Set<ClockStatus> statuses = EnumSet.noneOf(ClockStatus.class);
 
@@ -275,6 +278,7 @@ final class SimulatedGateway {
     if (isAlone) {
       worker.advanceTo(toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
     }
+    worker.setPendingCorrectionNs(nodeCorrectionNs);
     estimator.addProbe(probe, toNs(arrivalS) + nodeErrorNs, nodeBoundNs);
     if (orderProbability < 1 && random.nextDouble() >= orderProbability) {
       return;

@@ -175,6 +175,7 @@ final class FrameProcessor {
       clocks.discardStaleFit(marketTimeNs, marketBoundNs, marketClock.getUtcOffsetNs());
       clocks.setVerifiedTimeNs(marketClock.getBoundVerifiedTimeNs());
       clocks.advanceTo(marketTimeNs, marketBoundNs);
+      clocks.setPendingCorrectionNs(marketClock.getPendingCorrectionNs());
       session.estimator.setMaxUplinkDelay(session.firm.limits().maxUplinkDelayNs());
       long arrivalTimeNs = probe.computeArrivalTimeNs(marketTimeNs, queueDelayNs);
       session.estimator.addProbe(probe, arrivalTimeNs, marketBoundNs);

@@ -163,6 +163,20 @@ class UnverifiedJumpTest {
   }
 
   @Test
+  void secondJumpWhileTimeProbesAreOverdueNeitherFlagsNorMovesClock() {
+    jumpNs = 1_800_000;
+    fixture.runMilliseconds(20);
+    jumpNs = 0;
+    fixture.runMilliseconds(300);
+    lastAnswerTimeNs = fixture.marketClock.getTimeNs();
+    fixture.runMilliseconds(150);
+    jumpNs = 1_800_000;
+    fixture.runMilliseconds(250);
+
+    assertClockIsNeitherFlaggedNorMoved();
+  }
+
+  @Test
   void verifiedJumpOfWorkersOnlyFirmIsFlagged() {
     gateway.reportedBoundNs = 50_000;
     // Only the absence of an error in the time probes makes this the gateway's jump.

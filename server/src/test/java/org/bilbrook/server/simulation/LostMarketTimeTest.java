@@ -270,6 +270,29 @@ class LostMarketTimeTest {
     run.assertPromisesKept();
   }
 
+  /** The second jump reverses the first. Every second gateway of the ingress logs on after each. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1800, -700, 700, 1800})
+  void flagsNoClockAfterJumpsInLongLossesOfTimeProbes(long stepUs) {
+    List<GatewayHost> restartedGateways = run.cluster.gateways.subList(0, 3);
+    for (long offsetNs : new long[] {stepUs * 1000, 0}) {
+      restartedGateways.forEach(GatewayHost::crash);
+      dropTimeProbes();
+      run.runForMs(3500);
+      stepNodeClock("ingress-1", 2 * offsetNs - stepUs * 1000);
+      findNode("ingress-1").setClockOffsetNs(offsetNs);
+      restartedGateways.forEach(GatewayHost::start);
+      run.runForMs(500);
+      run.cluster.services.forEach(host -> run.simulation.setDroppedPort(host.name, -1));
+      run.runForMs(4000);
+    }
+
+    for (GatewayHost gateway : run.cluster.gateways) {
+      assertFalse(gateway.wasClockFaulted(), gateway::describeState);
+    }
+    run.assertPromisesKept();
+  }
+
   private void dropTimeProbes() {
     for (ServiceHost host : run.cluster.services) {
       run.simulation.setDroppedPort(host.name, host.config.ports().getTimePort(host.config.role()));

@@ -17,6 +17,14 @@ public interface MarketClock {
   }
 
   /**
+   * Returns how far this node may be about to move its market time: the error that it is
+   * correcting, plus the allowance for a suspected jump.
+   */
+  default long getPendingCorrectionNs() {
+    return 0;
+  }
+
+  /**
    * Returns the market time up to which another host's clock has ruled out a forward jump of this
    * one, or {@link Long#MAX_VALUE} if no other host's clock is tracked.
    */

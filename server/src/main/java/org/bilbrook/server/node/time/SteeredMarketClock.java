@@ -24,6 +24,7 @@ final class SteeredMarketClock implements MarketClock {
   private volatile boolean isDoubtful;
   private volatile long boundNs = UNSYNCHRONIZED_BOUND_NS;
   private volatile long jumpBoundNs;
+  private volatile long correctionNs;
   private volatile long verifiedTimeNs = Long.MAX_VALUE;
   private volatile long maxHorizonNs;
   private volatile long utcOffsetNs;
@@ -58,6 +59,11 @@ final class SteeredMarketClock implements MarketClock {
   @Override
   public long getTrackedBoundNs() {
     return boundNs;
+  }
+
+  @Override
+  public long getPendingCorrectionNs() {
+    return correctionNs + jumpBoundNs;
   }
 
   @Override
@@ -139,6 +145,10 @@ final class SteeredMarketClock implements MarketClock {
     isDoubtful = newIsDoubtful;
     boundNs = newBoundNs;
     isSynchronized = newIsSynchronized;
+  }
+
+  void setCorrectionNs(long newCorrectionNs) {
+    correctionNs = newCorrectionNs;
   }
 
   void setJumpBoundNs(long newJumpBoundNs) {

@@ -231,6 +231,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
     long remotePeerCount = peers.stream().filter(it -> !it.isKernelShared()).count();
     unverifiedUpdateCount = remotePeerCount > 0 ? 0 : unverifiedUpdateCount + 1;
     isInHoldover = reference == null || (peers.isEmpty() && mesh.getLinkCount() > 0);
+    if (isInHoldover || referenceIndex == ownIndex) {
+      clock.setCorrectionNs(0);
+    }
     if (mesh.countClockJumps(PeerLink.JumpSource.OWN, nowNs) > remotePeerCount
         || mesh.countClockJumps(PeerLink.JumpSource.UNKNOWN, nowNs) > peers.size()) {
       // A jump against most peers is this node's own, as after a migration of its virtual machine.
@@ -424,6 +427,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
     if (hasWideLinks && clock.isSynchronized() && !hasNewFloor) {
       correctionNs -= Math.clamp(correctionNs, -estimate.boundNs(), estimate.boundNs());
     }
+    clock.setCorrectionNs(Math.abs(correctionNs));
     boolean isFar =
         Math.abs(correctionNs) > AGREEMENT_NS
             && !isWithinTolerance(estimate.offsetNs(), estimate.boundNs());
