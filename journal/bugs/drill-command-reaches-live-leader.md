@@ -1,6 +1,6 @@
 # A drill's command reached the live leader
 
-Partly fixed. Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
+Fixed. Found by an independent model tester of the [rules for copies](restore-drill-stops-original.md).
 
 **Symptom.** The drill's cluster file still had the address of the live leader, and that replica's copy was not started. The drill's `status` showed the live nodes, and its `halt` halted the live market.
 
@@ -23,8 +23,10 @@ Now a command uses a node's view or leadership only if the file is recognized. E
 
 **Cost.** A file in which most replicas' addresses are outdated is refused once the remaining nodes have started with newer files. The error says to update it.
 
-**Open.** A third model tester saw `halt`, `firm revoke` and `member remove` refused. But `status` still named the live leader, and `log scrub` started on the live replica, because both address the file's nodes without a leader. No test shows that.
+**Third fix.** A third model tester saw `halt`, `firm revoke` and `member remove` refused. But `status` still named the live leader, and `log scrub` started on the live replica, because both address the file's nodes without a leader.
+Both now first ask every replica for its health, and report one that fails the rules above as unreachable, with the reason (`AdminClient.callMembers`). The search's own answers did not suffice, since it ends at the drill's leader, before a live follower answers.
+That costs one more round trip. `status` still shows a live ingress or relay whose address the drill's file has; it only reads them.
 
 **Limit.** A drill on the former hosts whose replicas are all stopped can have exactly the file of a live node. Its commands then reach the live cluster, as those with that node's file must.
 
-**Tests.** In `LeaderSearchTest`: `ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses`, `ignoresLiveLeaderIfNoReplicaOfDrillReportsItsHealth`, `ignoresViewOfLiveFollowerIfNoReplicaOfDrillReportsItsHealth` and `findsLeaderWhoseOwnFileHasFormerAddressesOfOthers`.
+**Tests.** In `LeaderSearchTest`: `ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses`, `ignoresLiveLeaderIfNoReplicaOfDrillReportsItsHealth`, `ignoresViewOfLiveFollowerIfNoReplicaOfDrillReportsItsHealth`, `findsLeaderWhoseOwnFileHasFormerAddressesOfOthers`, `scrubOfDrillSkipsLiveReplica` and `scrubOfStoppedDrillSkipsLiveLeader`.

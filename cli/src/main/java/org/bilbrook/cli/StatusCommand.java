@@ -103,7 +103,7 @@ final class StatusCommand implements Callable<Integer> {
       }
       nodes.removeIf(node -> node.name().equals(name));
     }
-    var statuses = client.callNodes(nodes, NodeHealth.STATUS_COMMAND, Map.of(), REPLY_TIMEOUT);
+    var statuses = client.callMembers(nodes, NodeHealth.STATUS_COMMAND, REPLY_TIMEOUT);
     ClusterComparison.addMembershipConditions(resolution.view(), statuses);
     ClusterComparison.addReachabilityConditions(statuses);
     ClusterStatus status = ClusterStatus.summarizeCluster(cluster.getName(), statuses);

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.NioNetwork;
@@ -110,6 +111,26 @@ public final class AdminClient implements AutoCloseable {
       List<NodeConfig> nodes, String command, Map<String, String> arguments, Duration timeout)
       throws IOException {
     return callUntil(nodes, command, arguments, timeout, _ -> false);
+  }
+
+  /**
+   * Like {@link #callNodes}, but a replica gets {@code command} only once it has shown that the
+   * cluster file describes its cluster. The file of a copy can have an address of the original.
+   */
+  public synchronized Map<NodeConfig, Reply> callMembers(
+      List<NodeConfig> nodes, String command, Duration timeout) throws IOException {
+    Map<NodeConfig, Reply> errors =
+        resolver.findExcludedReplicas(
+            nodes.stream().filter(it -> it.role() == NodeRole.REPLICA).toList(), timeout);
+    Map<NodeConfig, Reply> results =
+        callNodes(
+            nodes.stream().filter(it -> !errors.containsKey(it)).toList(),
+            command,
+            Map.of(),
+            timeout);
+    Map<NodeConfig, Reply> replies = new LinkedHashMap<>();
+    nodes.forEach(it -> replies.put(it, errors.getOrDefault(it, results.get(it))));
+    return replies;
   }
 
   /** Returns the first replica that reports that it leads, or throws after {@code timeout}. */

@@ -100,6 +100,27 @@ final class ClusterResolver {
     return new Resolution(view, null, reasons);
   }
 
+  /**
+   * Returns an error for each of {@code replicas} that does not answer, or that belongs to the
+   * cluster of which the file describes a copy. A search can end before such a replica answers.
+   */
+  Map<NodeConfig, Reply> findExcludedReplicas(List<NodeConfig> replicas, Duration replyTimeout)
+      throws IOException {
+    var replies = callNodes(replicas, replyTimeout, _ -> false);
+    excludeEpochs(replies);
+    Map<NodeConfig, Reply> errors = new HashMap<>();
+    replies.forEach(
+        (replica, reply) -> {
+          JsonNode health = reply.result();
+          if (health == null
+              || excludedEpochs.contains(getEpoch(health))
+              || !isRecognized(health)) {
+            errors.put(replica, new Reply(null, describeReply(reply)));
+          }
+        });
+    return errors;
+  }
+
   private Map<NodeConfig, Reply> callNodes(
       List<NodeConfig> nodes, Duration timeout, Predicate<JsonNode> isSufficient)
       throws IOException {
@@ -220,8 +241,9 @@ final class ClusterResolver {
     if (isSameHistory(reply.result())) {
       return isRecognized(reply.result())
           ? "not leader"
-          : "has most replicas at other addresses than the cluster file, and none answers at those"
-              + " of the file; if this is not a copy of the cluster, update the file";
+          : "has most replicas at other addresses than the cluster file, and none of its cluster"
+              + " answers at those of the file; if this is not a copy of the cluster, update the"
+              + " file";
     }
     long epoch = getEpoch(reply.result());
     return excludedEpochs.contains(epoch)

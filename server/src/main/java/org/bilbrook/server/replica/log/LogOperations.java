@@ -253,7 +253,7 @@ public final class LogOperations {
     var errors = new ArrayList<String>();
     for (var reply :
         client
-            .callNodes(resolveReplicas(), LogNodeService.SCRUB_COMMAND, Map.of(), CALL_TIMEOUT)
+            .callMembers(resolveReplicas(), LogNodeService.SCRUB_COMMAND, CALL_TIMEOUT)
             .entrySet()) {
       if (reply.getValue().result() == null) {
         errors.add(reply.getKey().name() + ": " + reply.getValue().error());

@@ -1,6 +1,7 @@
 package org.bilbrook.server.replica.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,8 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
 import org.bilbrook.server.node.TopologyService;
 import org.bilbrook.server.node.admin.AdminClient;
@@ -24,9 +29,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replicas answer as those of 0.4.0 do, and the operator's file lacks the leader. */
 class LeaderSearchTest {
+  private static final List<String> REPLICA_NAMES = List.of("replica-1", "replica-2", "replica-3");
+
   private ScriptedReplicas replicas;
   private AdminClient client;
 
@@ -123,6 +131,55 @@ class LeaderSearchTest {
     AdminClient.Resolution resolution = replicas.client.resolveMembers(Duration.ofSeconds(60));
 
     assertEquals(isFound, resolution.leader() != null, resolution::toString);
+  }
+
+  /** The live replica leads the original, or follows while the drill has its own leader. */
+  @ParameterizedTest
+  @ValueSource(strings = {"replica-1", "replica-2"})
+  void scrubOfDrillSkipsLiveReplica(String leaderName) {
+    configureDrill(2, 1, 1);
+    Function<String, MemberView> views = replicas.viewSource;
+    Map<String, MemberView> viewsByName =
+        REPLICA_NAMES.stream().collect(Collectors.toMap(name -> name, views));
+    replicas.viewSource = viewsByName::get;
+    replicas.historySource = name -> viewsByName.get(name).epoch();
+    replicas.leaderName = leaderName;
+    Set<String> scrubbedNames = addScrubCommand();
+
+    IOException error =
+        assertThrows(IOException.class, new LogOperations(replicas.client)::startScrub);
+
+    assertEquals(Set.of("replica-2", "replica-3"), scrubbedNames);
+    assertTrue(error.getMessage().contains("replica-1: has"), error::getMessage);
+  }
+
+  @Test
+  void scrubOfStoppedDrillSkipsLiveLeader() {
+    configureDrill(2, 0, -1);
+    stopReplicasExcept(replicas.leaderName);
+    Set<String> scrubbedNames = addScrubCommand();
+
+    assertThrows(IOException.class, new LogOperations(replicas.client)::startScrub);
+
+    assertFalse(scrubbedNames.contains(replicas.leaderName));
+  }
+
+  /** It has missed a forced recovery, so the operator must see its status. */
+  @Test
+  void scrubReachesReplicaOfEarlierEpochAtSameAddresses() throws IOException {
+    Topology topology = Topology.fromCluster(replicas.client.getFile()).withVersion(1);
+    replicas.historySource = name -> name.equals("replica-3") ? 7L : 1L;
+    replicas.viewSource =
+        name -> MemberView.fromTopology(replicas.historySource.apply(name), topology);
+    addScrubCommand();
+
+    assertEquals(REPLICA_NAMES, new LogOperations(replicas.client).startScrub());
+  }
+
+  private Set<String> addScrubCommand() {
+    Set<String> scrubbedNames = ConcurrentHashMap.newKeySet();
+    replicas.addCommand(LogNodeService.SCRUB_COMMAND, (name, _) -> scrubbedNames.add(name));
+    return scrubbedNames;
   }
 
   private void stopReplicasExcept(String runningName) {
