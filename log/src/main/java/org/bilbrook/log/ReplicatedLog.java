@@ -42,6 +42,14 @@ public interface ReplicatedLog {
     return 0;
   }
 
+  /**
+   * Returns a position above the index of every entry that this replica has appended in {@code
+   * term} and that can commit, or {@link Long#MAX_VALUE} if it knows none.
+   */
+  default long getEndPosition(long term) {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns whether the history has had no restore and no forced recovery. */
   default boolean isFirstEpoch() {
     return true;

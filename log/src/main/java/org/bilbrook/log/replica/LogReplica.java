@@ -227,6 +227,13 @@ public final class LogReplica implements ReplicatedLog {
   }
 
   @Override
+  public long getEndPosition(long term) {
+    LogVersion version = tail.getVersion();
+    // A log that ends in an earlier term may have been discarded for another epoch's.
+    return version.lastTerm() >= term ? version.endPosition() : Long.MAX_VALUE;
+  }
+
+  @Override
   public long getEpoch() {
     return delivery.getEpoch().id();
   }

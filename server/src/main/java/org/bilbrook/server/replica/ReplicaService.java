@@ -17,6 +17,7 @@ import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.release.BatchDistributor;
 import org.bilbrook.server.replica.health.PlacementService;
+import org.bilbrook.server.replica.log.LeadershipEndsCommand;
 import org.bilbrook.server.replica.log.LogNodeService;
 import org.bilbrook.server.replica.metrics.PublisherStatus;
 import org.bilbrook.server.replica.metrics.SequencerCounters;
@@ -24,6 +25,8 @@ import org.bilbrook.server.replica.outcome.OutcomeQueryChannel;
 import org.bilbrook.server.replica.release.ReleaseService;
 import org.bilbrook.server.replica.state.CommitAuditor;
 import org.bilbrook.server.replica.state.HaltCause;
+import org.bilbrook.server.replica.state.LeadershipEnds;
+import org.bilbrook.server.replica.state.LeadershipEndsFile;
 import org.bilbrook.transport.IdlePolicy;
 import org.bilbrook.transport.Network;
 import org.bilbrook.transport.Security;
@@ -83,10 +86,17 @@ public final class ReplicaService {
     listenForSources(context, network, sequencer);
     context.getPeerTable().addConnectionCheck(sequencer::isIngressConnected);
     context.startEventLoop("sequencer", network, IdlePolicy.LOW_LATENCY, List.of(sequencer));
+    LeadershipEnds ends = sequencer.getLeadershipEnds();
+    var endsFile =
+        new LeadershipEndsFile(ends, () -> context.openDisk(context.getNode().dataDirectory()));
     context.scheduleDiskTask(
         "commit-auditor",
         CommitAuditor.CHECK_INTERVAL_NS,
-        sequencer.getCommitAuditor()::checkPendingCommits);
+        () -> {
+          sequencer.getCommitAuditor().checkPendingCommits();
+          endsFile.syncDisk();
+        });
+    context.addAdminCommand(LeadershipEndsCommand.NAME, new LeadershipEndsCommand(ends));
     registerMonitoring(context, sequencer);
     return sequencer;
   }

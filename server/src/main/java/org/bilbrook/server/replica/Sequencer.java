@@ -2,6 +2,7 @@ package org.bilbrook.server.replica;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,7 @@ import org.bilbrook.server.replica.session.SourceLink;
 import org.bilbrook.server.replica.session.SourceManager;
 import org.bilbrook.server.replica.state.CommitAuditor;
 import org.bilbrook.server.replica.state.HaltCause;
+import org.bilbrook.server.replica.state.LeadershipEnds;
 import org.bilbrook.server.replica.state.LeadershipIdentity;
 import org.bilbrook.server.replica.state.ReplicatedState;
 import org.bilbrook.server.replica.state.RestorePoint;
@@ -251,6 +253,8 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
     if (leadership != null) {
       LOG.info("No longer leading term {}", leadership.getTerm());
       isLeader = false;
+      long endPosition = services.log().getEndPosition(leadership.getTerm());
+      getLeadershipEnds().addPositions(Map.of(identity.leadershipId(), endPosition));
       leadership.close();
       counters.ingressReports = List.of();
       topology.onLeadershipLost();
@@ -377,6 +381,10 @@ public final class Sequencer implements PassiveAgent, LogListener, Configuration
 
   CommitAuditor getCommitAuditor() {
     return rollbackDetector.getAuditor();
+  }
+
+  LeadershipEnds getLeadershipEnds() {
+    return rollbackDetector.getLeadershipEnds();
   }
 
   SequencerCounters getCounters() {

@@ -75,6 +75,11 @@ final class InMemoryLog implements ReplicatedLog {
   }
 
   @Override
+  public long getEndPosition(long term) {
+    return (committed.size() + uncommitted.size() + 1L) * INDEX_STEP;
+  }
+
+  @Override
   public long getDeliveredPosition() {
     return deliveredPosition;
   }

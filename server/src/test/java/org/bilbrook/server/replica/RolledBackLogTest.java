@@ -4,9 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Map;
+import java.util.Random;
 import org.bilbrook.server.node.witness.Lineage;
 import org.bilbrook.server.node.witness.WitnessStore;
+import org.bilbrook.server.replica.state.LeadershipEndsFile;
 import org.bilbrook.transport.ExpectedFailure;
+import org.bilbrook.transport.MemoryDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,23 +86,57 @@ class RolledBackLogTest {
     assertEquals(expectedSequence, getKeptSequence());
   }
 
-  /** The resumed leader has committed orders 3 and 4, and the lost history 47 other ones. */
   @Test
-  @ExpectedFailure("journal/bugs/short-fork-overstates-kept-sequence.md")
   void keptSequenceExcludesForkThatIsShorterThanLostHistory() {
-    fixture.logOn(source, 1);
-    Lineage snapshotCommit = fixture.getLineage();
-    commitOrders(1, 2);
-    Lineage resumedCommit = fixture.getLineage();
-    var witness = new WitnessStore();
-    witness.recordCommit(snapshotCommit);
-    witness.recordCommit(resumedCommit.withFingerprint(resumedCommit.fingerprint() ^ 2));
-    witness.recordCommit(resumedCommit.withEnd(10_000, 50).withFingerprint(1));
+    Lineage[] report = commitShortFork();
     fixture.forceRecovery();
 
-    reportCommits(witness.createReport("replica-1:1").toArray(Lineage[]::new));
+    reportCommits(report);
 
     assertEquals(2, getKeptSequence());
+  }
+
+  @Test
+  void keptSequenceExcludesShortForkAfterItsLeaderHasResignedAndRestarted() {
+    Lineage[] report = commitShortFork();
+    var disk = new MemoryDisk(new Random(0), () -> 0);
+    fixture.sequencer.onLeadershipLost();
+    new LeadershipEndsFile(fixture.sequencer.getLeadershipEnds(), () -> disk).syncDisk();
+    restoreLog(fixture.log.committed.size());
+    reportCommits(report);
+
+    new LeadershipEndsFile(fixture.sequencer.getLeadershipEnds(), () -> disk).syncDisk();
+    fixture.runMilliseconds(10);
+
+    assertEquals(2, getKeptSequence());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/short-fork-overstates-kept-sequence.md")
+  void keptSequenceExcludesShortForkWhoseLeaderWasKilled() {
+    Lineage[] report = commitShortFork();
+    restoreLog(fixture.log.committed.size());
+
+    reportCommits(report);
+
+    assertEquals(2, getKeptSequence());
+  }
+
+  @Test
+  void keptSequenceIncludesRestoredPartOfLeadershipThatHasEnded() {
+    fixture.logOn(source, 1);
+    commitOrders(1, 2);
+    int backupCount = fixture.log.committed.size();
+    commitOrders(1, 2);
+    Lineage lastCommit = fixture.getLineage();
+    fixture.sequencer.onLeadershipLost();
+    Map<Long, Long> positions = fixture.sequencer.getLeadershipEnds().copyPositions();
+    restoreLog(backupCount);
+    fixture.sequencer.getLeadershipEnds().addPositions(positions);
+
+    reportCommits(lastCommit);
+
+    assertEquals(4, getKeptSequence());
   }
 
   @Test
@@ -226,6 +264,8 @@ class RolledBackLogTest {
     Lineage lastCommit = fixture.getLineage();
     fixture.reportLineages("ingress-2", copiedCommit);
     reportCommits(lastCommit.withEnd(lastCommit.getLastIndex() + 10, 9));
+    // The leader has proposed the witnessed entry, which the kept log lacks.
+    fixture.log.uncommitted.add(new byte[1]);
 
     fixture.forceRecovery();
 
@@ -258,6 +298,19 @@ class RolledBackLogTest {
       source.addOrder(gatewayId, fixture.getTimeNs());
       fixture.closeAllSlots();
     }
+  }
+
+  /** The resumed leader commits orders 3 and 4. Returns the report of a witness of 47 others. */
+  private Lineage[] commitShortFork() {
+    fixture.logOn(source, 1);
+    Lineage snapshotCommit = fixture.getLineage();
+    commitOrders(1, 2);
+    Lineage resumedCommit = fixture.getLineage();
+    var witness = new WitnessStore();
+    witness.recordCommit(snapshotCommit);
+    witness.recordCommit(resumedCommit.withFingerprint(resumedCommit.fingerprint() ^ 2));
+    witness.recordCommit(resumedCommit.withEnd(10_000, 50).withFingerprint(1));
+    return witness.createReport("replica-1:1").toArray(Lineage[]::new);
   }
 
   private void restartReplica(boolean isFromSnapshot) {

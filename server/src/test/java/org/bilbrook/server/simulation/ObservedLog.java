@@ -67,6 +67,11 @@ final class ObservedLog implements ReplicatedLog, LogListener {
   }
 
   @Override
+  public long getEndPosition(long term) {
+    return log.getEndPosition(term);
+  }
+
+  @Override
   public long getDeliveredPosition() {
     return log.getDeliveredPosition();
   }

@@ -92,6 +92,23 @@ public record Lineage(List<Span> earlierSpans, Span lastSpan, long siteId, long 
     return new Lineage(earlierSpans, span, siteId, NO_FINGERPRINT);
   }
 
+  /** Returns this lineage with the span of {@code leadershipId} under one that no log has. */
+  public Lineage createForkAt(long leadershipId) {
+    List<Span> spans = listSpans();
+    spans.replaceAll(
+        it ->
+            it.leadershipId == leadershipId
+                ? new Span(it.epoch, -leadershipId, it.lastIndex, it.nextSequence)
+                : it);
+    return fromSpans(spans).withSiteId(siteId);
+  }
+
+  /** Returns whether {@code leadershipId} has an entry at or beyond {@code position}. */
+  public boolean reachesPosition(long leadershipId, long position) {
+    Span span = findSpan(leadershipId);
+    return span != null && span.lastIndex >= position;
+  }
+
   public boolean hasKnownSite() {
     return siteId != UNKNOWN_SITE_ID;
   }

@@ -232,6 +232,10 @@ public final class LogOperations {
             KEPT_POSITION_ARGUMENT,
             Long.toString(kept.getValue().lastIndex()));
     NodeConfig holder = client.getFile().withNodes(recoveringReplicas).getNode(kept.getKey());
+    LeadershipEndsCommand.exchangeEnds(
+        client,
+        recoveringReplicas.stream().filter(it -> runningNames.contains(it.name())).toList(),
+        CALL_TIMEOUT);
     startRecoveryOnHolder(holder, arguments);
     var replies = startRecoveryOnOthers(holder, arguments);
     try {

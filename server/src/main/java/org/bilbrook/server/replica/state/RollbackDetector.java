@@ -25,6 +25,8 @@ public final class RollbackDetector {
   /** The witnesses whose reports {@link #limitRestorePoint} has not seen. */
   private final Set<String> changedWitnessNames = ConcurrentHashMap.newKeySet();
 
+  private final LeadershipEnds leadershipEnds = new LeadershipEnds(this::resetProcessedReports);
+
   private volatile Lineage appliedLineage = Lineage.EMPTY;
 
   public RollbackDetector(ReplicatedLog log) {
@@ -34,6 +36,10 @@ public final class RollbackDetector {
 
   public CommitAuditor getAuditor() {
     return auditor;
+  }
+
+  public LeadershipEnds getLeadershipEnds() {
+    return leadershipEnds;
   }
 
   public void setAppliedLineage(Lineage lineage) {
@@ -114,10 +120,12 @@ public final class RollbackDetector {
     while (!changedWitnessNames.isEmpty()) {
       String name = changedWitnessNames.iterator().next();
       changedWitnessNames.remove(name);
-      limited =
-          limited.limitToCommonPrefix(
-              appliedLineage,
-              resolveReport(name, Objects.requireNonNull(reportsByWitness.get(name))));
+      Lineage applied = appliedLineage;
+      List<Lineage> report =
+          resolveReport(name, Objects.requireNonNull(reportsByWitness.get(name))).stream()
+              .map(it -> leadershipEnds.resolveFork(it, applied))
+              .toList();
+      limited = limited.limitToCommonPrefix(applied, report);
     }
     return limited;
   }

@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.bilbrook.log.LogStatus;
+import org.bilbrook.server.replica.state.LeadershipEnds;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,37 @@ class OperatorProcedureTest {
     operations.describeRecovery();
 
     assertEquals("replica-1", operations.forceRecovery());
+  }
+
+  /** replica-3 lacks the command, like one of 0.4.0. */
+  @Test
+  void recoveryFirstGivesEveryReplicaTheEndsOfLeaderships() throws IOException {
+    var first = new LeadershipEnds(() -> {});
+    var second = new LeadershipEnds(() -> {});
+    first.addPositions(Map.of(1L, 64L));
+    second.addPositions(Map.of(Long.MAX_VALUE - 1, 128L));
+    Map.of("replica-1", first, "replica-2", second)
+        .forEach(
+            (name, ends) ->
+                replicas
+                    .getDispatcher(name)
+                    .addCommand(LeadershipEndsCommand.NAME, new LeadershipEndsCommand(ends)));
+    Set<Map<Long, Long>> positionsAtRecovery = ConcurrentHashMap.newKeySet();
+    replicas.leaderName = "";
+    replicas.addCommand(LogNodeService.STATUS_COMMAND, (name, _) -> createStatus(name, null));
+    replicas.addCommand(
+        LogNodeService.RECOVER_COMMAND,
+        (_, _) -> {
+          positionsAtRecovery.add(first.copyPositions());
+          positionsAtRecovery.add(second.copyPositions());
+          replicas.leaderName = "replica-1";
+          return true;
+        });
+    operations.describeRecovery();
+
+    operations.forceRecovery();
+
+    assertEquals(Set.of(Map.of(1L, 64L, Long.MAX_VALUE - 1, 128L)), positionsAtRecovery);
   }
 
   @Test
