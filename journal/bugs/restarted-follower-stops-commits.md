@@ -23,4 +23,4 @@ The delivery pins the segment of the record that it is reading, so the consensus
 **Cost.** 8 bytes in each confirmation, up to four more snapshots in each replica's memory, and one snapshot on the link for every two segments while a follower lags. A replica of 0.4.0 neither sends nor gets one.
 A sequencer that hangs within one entry still stops its replica's confirmations after four segments.
 
-**Tests.** `SlowApplicationTest` stalls the follower's application, since computing takes no virtual time. Before the fix, 62 of about 500 proposals committed. `AdoptedSnapshotTest` checks the pin.
+**Tests.** `SlowApplicationTest` stalls the follower's application, since computing takes no virtual time. Before the fix, 62 of about 500 proposals committed. `AdoptedSnapshotTest` checks the pin, and `followerAdoptsSnapshotsOfOver32MiB` a leader that keeps only its latest snapshot.

@@ -58,6 +58,26 @@ class SlowApplicationTest {
     cluster.verifyCompleteHistory();
   }
 
+  /** The leader then keeps only its latest snapshot in memory. */
+  @Test
+  void followerAdoptsSnapshotsOfOver32MiB() {
+    cluster.getApplication(leader).setSnapshotLength(33 << 20);
+    cluster.setApplicationStalled(slow, true);
+    other.crash();
+    long term = cluster.getStatus(leader).term();
+    long endPosition = getCommitPosition() + 6L * SEGMENT_LENGTH;
+
+    cluster.runUntil(() -> getCommitPosition() > endPosition);
+    cluster.getApplication(leader).setSnapshotLength(Integer.BYTES);
+    cluster.setApplicationStalled(slow, false);
+    cluster.runUntil(() -> cluster.getApplication(slow).getRestoreCount() > 0);
+
+    assertEquals(term, cluster.getStatus(leader).term());
+    cluster.restartReplica(slow);
+    cluster.startReplica(other);
+    cluster.verifyCompleteHistory();
+  }
+
   @Test
   void followerThatKeepsUpAppliesEveryRecord() {
     cluster.awaitCommits(500);

@@ -21,6 +21,7 @@ final class TestApplication implements LogListener {
   private int nextOrdinal;
   private long leaderTerm;
   private int restoreCount;
+  private int snapshotLength = Integer.BYTES;
 
   TestApplication(CommitHistory history, ReplicatedLog log, Random random) {
     this.history = history;
@@ -34,6 +35,10 @@ final class TestApplication implements LogListener {
 
   int getRestoreCount() {
     return restoreCount;
+  }
+
+  void setSnapshotLength(int snapshotLength) {
+    this.snapshotLength = snapshotLength;
   }
 
   boolean isLeader() {
@@ -81,7 +86,7 @@ final class TestApplication implements LogListener {
 
   @Override
   public byte[] createSnapshot() {
-    return ByteBuffer.allocate(Integer.BYTES).putInt(commitCount).array();
+    return ByteBuffer.allocate(snapshotLength).putInt(commitCount).array();
   }
 
   @Override
