@@ -8,4 +8,5 @@ Known from the design.
 
 **Fix.** None was attempted. It needs a list of revoked certificates in the log.
 
-**Test.** None, because there is no command that a test could call. `bilbrook certificate` is no substitute: after a renewal the previous certificate must stay valid until the node has the new files.
+**Test.** `ControlServiceTest.refusesLostAdminKeyOnceItsReplacementIsInUse` is an expected failure: the previous admin certificate still reads the registry after its replacement has changed it.
+A fix would add its command to that test, since after an ordinary renewal the previous certificate must stay valid until every holder has the new files.

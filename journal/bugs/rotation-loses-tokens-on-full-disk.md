@@ -14,3 +14,6 @@ Fixed. Found by an independent model tester of the disks.
 **Test.** `ControlServiceTest.rotatesOnlyToTokenThatHasBeenStaged`. It needs the new parameter, so only the tester's run on a full volume failed before the fix.
 
 **A regression, found by the fix's model tester.** The pending file first had no ID. Of two concurrent commands for one firm, the one that committed renamed the other's file, and its own token was lost. `CredentialsFilesTest` failed before the ID was added.
+
+**Later find.** A model tester saw that the refused one of two concurrent `firm add` commands left its pending file, with an invalid token. A failed command now deletes a file if it has submitted nothing,
+or if a later registry lacks the token (`TokenChange`). A killed command still leaves its files, since they may hold the only copy of a valid token. Tests: `TokenChangeTest`, `ControlServiceTest.discardsStagedTokenOfFirmThatAnotherCommandHasAdded`.

@@ -20,7 +20,7 @@ import org.bilbrook.server.node.admin.SecretFiles;
  * Writes the credentials of one change to pending files before its commit, and renames those after
  * it. The cluster stores only hashes, so a committed token that is in no file is lost.
  */
-final class CredentialsFiles {
+final class CredentialsFiles implements CredentialsStager {
   private static final String PENDING_SUFFIX = ".pending";
 
   /** Commits a change after it has called {@code stager}, and returns the final credentials. */
@@ -41,7 +41,7 @@ final class CredentialsFiles {
 
   void issueCredentials(Issuer issuer) throws IOException {
     try {
-      for (Credentials credentials : issuer.issueTokens(this::stageCredentials)) {
+      for (Credentials credentials : issuer.issueTokens(this)) {
         publishCredentials(credentials);
       }
     } catch (IOException e) {
@@ -55,7 +55,8 @@ final class CredentialsFiles {
     }
   }
 
-  private void stageCredentials(List<Credentials> firms) throws IOException {
+  @Override
+  public void stageCredentials(List<Credentials> firms) throws IOException {
     try {
       for (Credentials credentials : firms) {
         String text = credentials.toFileText();
@@ -63,12 +64,18 @@ final class CredentialsFiles {
         pendingTextsByFirm.put(credentials.firm(), text);
       }
     } catch (IOException e) {
-      for (String firmName : pendingTextsByFirm.keySet()) {
-        Files.deleteIfExists(getPendingFile(firmName));
+      for (Credentials credentials : firms) {
+        discardCredentials(credentials.firm());
       }
-      pendingTextsByFirm.clear();
       throw new IOException(
           "cannot write the credentials, so no firm was changed: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void discardCredentials(String firmName) throws IOException {
+    if (pendingTextsByFirm.remove(firmName) != null) {
+      Files.deleteIfExists(getPendingFile(firmName));
     }
   }
 

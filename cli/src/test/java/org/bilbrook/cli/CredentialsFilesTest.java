@@ -40,6 +40,28 @@ class CredentialsFilesTest {
     assertEquals(committed.toFileText(), Files.readString(file));
   }
 
+  @Test
+  void deletesDiscardedFile(@TempDir Path directory) throws IOException {
+    Credentials refused = createCredentials(directory.resolve("cluster"), "refused");
+    Path outputDirectory = directory.resolve("output");
+    CredentialsFiles.Issuer issuer =
+        stager -> {
+          stager.stageCredentials(List.of(refused));
+          stager.discardCredentials(refused.firm());
+          throw new IOException("no leader");
+        };
+
+    IOException error =
+        assertThrows(
+            IOException.class,
+            () -> new CredentialsFiles(outputDirectory::resolve).issueCredentials(issuer));
+
+    assertEquals("no leader", error.getMessage());
+    try (var files = Files.list(outputDirectory)) {
+      assertEquals(List.of(), files.toList());
+    }
+  }
+
   private static Credentials createCredentials(Path directory, String token) throws IOException {
     try (var ports = new PortAllocator()) {
       var store =

@@ -46,9 +46,8 @@ public final class ControlService {
       RegistrySubscriber subscriber = createSubscriber(runtime, network, registry);
       registryAgent = subscriber;
       runtime.addStatus(RegistrySubscriber.STATUS_SECTION, subscriber::getUnreachableReplicas);
-      runtime.addAdminCommand(
-          RegistryCommands.GATEWAY_OWNERS_COMMAND,
-          _ -> runtime.getWitnessStore().getCompleteGatewayOwners());
+      RegistryCommands.addWitnessCommands(
+          runtime.getDispatcher(), runtime.getWitnessStore(), registry);
       runtime.addReadinessCheck("firm registry is loaded", () -> registry.get().isLoaded());
     } else {
       var publisher =

@@ -285,6 +285,29 @@ class ControlServiceTest {
     assertEquals(lost.gatewayIds(), addFirm("beta").gatewayIds());
   }
 
+  @Test
+  void assignsGatewayIdsWithoutWitnessThatHasAnsweredSinceRestore() throws Exception {
+    Credentials lost = addFirmAndRestoreBackup();
+    runtimes
+        .getFirst()
+        .getTopology()
+        .adoptTopology(2, Topology.fromCluster(cluster).withVersion(1));
+    startOtherWitnesses();
+    assertTrue(
+        Poller.waitUntil(
+            () -> runtimes.getLast().getFirmRegistry().get().getEpoch() == 2, TIMEOUT));
+    extendGateways("acme", 1);
+    stopIngressAndDeleteFiles();
+    firms = new FirmManager(client, Duration.ofSeconds(5));
+
+    assertNotEquals(lost.gatewayIds(), addFirm("gamma").gatewayIds());
+    assertEquals(lost.gatewayIds(), addFirm("beta").gatewayIds());
+
+    store.history = new ConfigurationStore.History(3, true);
+    IOException error = assertThrows(IOException.class, () -> addFirm("delta"));
+    assertTrue(error.getMessage().contains("ingress-1"), error::getMessage);
+  }
+
   /** A node that cannot read its directory is in the same state as one that has just started. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -331,6 +354,29 @@ class ControlServiceTest {
     List<Credentials> rotated = firms.rotateTokens(List.of("acme"), rotation, staged::addAll);
 
     assertEquals(rotated.getFirst().toFileText(), staged.getFirst().toFileText());
+  }
+
+  @Test
+  void discardsStagedTokenOfFirmThatAnotherCommandHasAdded() {
+    List<String> discardedNames = new ArrayList<>();
+    var stager =
+        new FirmManager.CredentialsStager() {
+          @Override
+          public void stageCredentials(List<Credentials> credentials) throws IOException {
+            addFirm("acme");
+          }
+
+          @Override
+          public void discardCredentials(String firmName) {
+            discardedNames.add(firmName);
+          }
+        };
+
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> firms.addFirms(List.of(FirmSpec.createGateway("acme")), stager));
+
+    assertEquals(List.of("acme"), discardedNames);
   }
 
   @Test
@@ -393,6 +439,23 @@ class ControlServiceTest {
       assertThrows(
           IOException.class,
           () -> otherClient.callNode(node, NodeHealth.COMMAND, Map.of(), TIMEOUT));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/lost-key-needs-full-stop.md")
+  void refusesLostAdminKeyOnceItsReplacementIsInUse() throws IOException {
+    var certificates = new CertificateStore(cluster);
+    TlsMaterial lostMaterial = certificates.loadMaterial(CertificateStore.ADMIN_NAME);
+    new CertificateAuthority(certificates).issueCertificate(CertificateStore.ADMIN_NAME);
+    try (AdminClient renewedClient = AdminClient.open(cluster)) {
+      new FirmManager(renewedClient, TIMEOUT).addFirms(List.of(FirmSpec.createGateway("acme")));
+    }
+
+    try (var lostClient = new AdminClient(cluster, lostMaterial)) {
+      NodeConfig leader = cluster.getNode("replica-2");
+      assertThrows(
+          IOException.class, () -> lostClient.callNode(leader, "registry.get", Map.of(), TIMEOUT));
     }
   }
 

@@ -30,6 +30,9 @@ public final class FirmManager {
   /** Stores new credentials before the change is submitted, which a failure here prevents. */
   public interface CredentialsStager {
     void stageCredentials(List<Credentials> credentials) throws IOException;
+
+    /** Called after a failure for each firm whose staged token can never be valid. */
+    default void discardCredentials(String firmName) throws IOException {}
   }
 
   private final AdminClient client;
@@ -278,7 +281,17 @@ public final class FirmManager {
       CredentialsStager stager)
       throws IOException {
     stager.stageCredentials(listCredentials(edit.apply(getRegistry()), names, tokens));
-    return listCredentials(changeRegistry(edit, true).getFirms(), names, tokens);
+    var attempt = new TokenChange(edit);
+    try {
+      return listCredentials(changeRegistry(attempt, true).getFirms(), names, tokens);
+    } catch (IOException | IllegalArgumentException e) {
+      for (int index = 0; index < names.size(); index++) {
+        if (attempt.isNeverValid(names.get(index), tokens.get(index))) {
+          stager.discardCredentials(names.get(index));
+        }
+      }
+      throw e;
+    }
   }
 
   private List<Credentials> listCredentials(

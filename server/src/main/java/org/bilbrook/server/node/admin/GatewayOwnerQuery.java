@@ -1,87 +1,126 @@
 package org.bilbrook.server.node.admin;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.witness.GatewayOwners;
 
-/** Asks the ingresses and relays for the gateway ids whose assignment a restore may have lost. */
+/**
+ * Asks the ingresses and relays for the gateway ids whose assignment a restore may have lost. It
+ * leaves the merged answers with each of them, so that a node has to answer only once in an epoch.
+ */
 final class GatewayOwnerQuery {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
 
   /** The owner of an id that nodes have seen with different firms. No firm has this name. */
   private static final String DISPUTED_OWNER = "";
 
-  private GatewayOwnerQuery() {}
+  private final AdminClient client;
+  private final long epoch;
+  private final Map<Integer, String> firmsByGatewayId = new HashMap<>();
+  private final Set<String> witnessNames = new HashSet<>();
+  private final List<NodeConfig> answeringNodes = new ArrayList<>();
+
+  /** The nodes that have not answered in this epoch. */
+  private final Map<String, String> errorsByName = new TreeMap<>();
+
+  private GatewayOwnerQuery(AdminClient client, long epoch) {
+    this.client = client;
+    this.epoch = epoch;
+  }
 
   /**
    * Returns the firm of each gateway id that a node has ever seen.
    *
-   * @throws IOException if the log has been restored or recovered, and a node has not answered
-   *     within {@code timeout}. That node may be the only one that has seen an assignment
+   * @throws IOException if the log has been restored or recovered, and a node has answered neither
+   *     within {@code timeout} nor earlier in this epoch. That node may be the only one that has
+   *     seen an assignment
    */
   static Map<Integer, String> fetchOwners(AdminClient client, Duration timeout) throws IOException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (true) {
       NodeConfig leader = client.findLeader(timeout);
-      Map<Integer, String> owners = new HashMap<>();
-      Map<String, String> errorsByName = collectOwners(client, owners);
-      if (errorsByName.isEmpty() || isFirstEpoch(client, leader)) {
-        return owners;
+      var query =
+          new GatewayOwnerQuery(client, fetchLong(client, leader, RegistryCommands.EPOCH_COMMAND));
+      query.collectAnswers();
+      if (fetchLong(client, leader, RegistryCommands.FIRST_EPOCH_COMMAND) != 0) {
+        return query.firmsByGatewayId;
+      }
+      query.storeAnswers();
+      if (query.errorsByName.isEmpty()) {
+        return query.firmsByGatewayId;
       }
       if (System.nanoTime() - deadlineNs >= 0) {
         throw new IOException(
-            "no gateway id is assigned until every ingress and relay has answered, because a"
+            "no gateway id is assigned until every ingress and relay has answered once, because a"
                 + " restore may have lost an earlier assignment; start these nodes, or remove them"
                 + " with 'member remove --force': "
-                + errorsByName);
+                + query.errorsByName);
       }
       AdminClient.awaitRetry();
     }
   }
 
-  /** Adds the nodes' answers to {@code owners}, and returns the errors of the others by name. */
-  private static Map<String, String> collectOwners(AdminClient client, Map<Integer, String> owners)
-      throws IOException {
+  private void collectAnswers() throws IOException {
     List<NodeConfig> witnesses =
         client.getMembers().applyTo(client.getFile()).getNodes().stream()
             .filter(it -> it.role() != NodeRole.REPLICA)
             .toList();
-    Map<String, String> errorsByName = new TreeMap<>();
-    client
-        .callNodes(witnesses, RegistryCommands.GATEWAY_OWNERS_COMMAND, Map.of(), REPLY_TIMEOUT)
-        .forEach(
-            (node, reply) -> {
-              if (reply.result() != null) {
-                addOwners(reply.result(), owners);
-              } else if (!isUnknownCommand(reply)) { // A node of 0.4.0 stores no ids.
-                errorsByName.put(node.name(), reply.error());
-              }
-            });
-    return errorsByName;
-  }
-
-  private static void addOwners(JsonNode reply, Map<Integer, String> owners) {
-    for (var entry : reply.properties()) {
-      owners.merge(
-          Integer.valueOf(entry.getKey()),
-          entry.getValue().asText(),
-          (first, second) -> first.equals(second) ? first : DISPUTED_OWNER);
+    for (var entry :
+        client
+            .callNodes(witnesses, RegistryCommands.GATEWAY_OWNERS_COMMAND, Map.of(), REPLY_TIMEOUT)
+            .entrySet()) {
+      AdminClient.Reply reply = entry.getValue();
+      if (reply.result() != null) {
+        addAnswer(
+            entry.getKey(), AdminJson.MAPPER.treeToValue(reply.result(), GatewayOwners.class));
+      } else if (!isUnknownCommand(reply)) { // A node of 0.4.0 stores no ids.
+        errorsByName.put(entry.getKey().name(), reply.error());
+      }
     }
+    errorsByName.keySet().removeAll(witnessNames);
   }
 
-  /** Returns false if {@code leader} does not answer, or is of 0.4.0. */
-  private static boolean isFirstEpoch(AdminClient client, NodeConfig leader) throws IOException {
-    return client
-        .callNodes(List.of(leader), RegistryCommands.FIRST_EPOCH_COMMAND, Map.of(), REPLY_TIMEOUT)
-        .values()
-        .stream()
-        .anyMatch(it -> it.result() != null && it.result().asBoolean());
+  private void addAnswer(NodeConfig node, GatewayOwners owners) {
+    answeringNodes.add(node);
+    witnessNames.add(node.name());
+    if (owners.epoch() == epoch) {
+      witnessNames.addAll(owners.witnessNames());
+    }
+    owners
+        .firmsByGatewayId()
+        .forEach(
+            (gatewayId, firm) ->
+                firmsByGatewayId.merge(
+                    gatewayId,
+                    firm,
+                    (first, second) -> first.equals(second) ? first : DISPUTED_OWNER));
+  }
+
+  /** A failure only makes a later command ask the same nodes again. */
+  private void storeAnswers() throws IOException {
+    var owners = new GatewayOwners(firmsByGatewayId, epoch, witnessNames);
+    client.callNodes(
+        answeringNodes,
+        RegistryCommands.ADD_GATEWAY_OWNERS_COMMAND,
+        Map.of(RegistryCommands.OWNERS_ARGUMENT, AdminJson.MAPPER.writeValueAsString(owners)),
+        REPLY_TIMEOUT);
+  }
+
+  /** Returns 1 for true, and 0 if {@code leader} does not answer or lacks {@code command}. */
+  private static long fetchLong(AdminClient client, NodeConfig leader, String command)
+      throws IOException {
+    return client.callNodes(List.of(leader), command, Map.of(), REPLY_TIMEOUT).values().stream()
+        .mapToLong(it -> it.result() == null ? 0 : it.result().asLong())
+        .sum();
   }
 
   private static boolean isUnknownCommand(AdminClient.Reply reply) {

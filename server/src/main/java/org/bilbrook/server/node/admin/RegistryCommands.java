@@ -4,6 +4,8 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.bilbrook.server.node.time.MarketClock;
+import org.bilbrook.server.node.witness.GatewayOwners;
+import org.bilbrook.server.node.witness.WitnessStore;
 
 /** The admin commands with which {@link FirmManager} reads and replaces the registry. */
 public final class RegistryCommands {
@@ -13,8 +15,9 @@ public final class RegistryCommands {
   static final String EPOCH_COMMAND = "registry.epoch";
   static final String FIRST_EPOCH_COMMAND = "registry.is_first_epoch";
 
-  /** On an ingress or a relay, returns the firm that it has last seen with each gateway id. */
-  public static final String GATEWAY_OWNERS_COMMAND = "registry.gateway_owners";
+  static final String GATEWAY_OWNERS_COMMAND = "registry.gateway_owners";
+  static final String ADD_GATEWAY_OWNERS_COMMAND = "registry.add_gateway_owners";
+  static final String OWNERS_ARGUMENT = "owners";
 
   private static final long COMMIT_TIMEOUT_S = 10;
 
@@ -34,6 +37,27 @@ public final class RegistryCommands {
           return store.getDocument();
         });
     dispatcher.addCommand(SET_COMMAND, arguments -> replaceDocument(store, arguments));
+  }
+
+  /**
+   * Adds the commands of an ingress or a relay, which read and extend its {@link GatewayOwners}.
+   */
+  public static void addWitnessCommands(
+      CommandDispatcher dispatcher, WitnessStore witness, RegistryHolder registry) {
+    dispatcher.addCommand(GATEWAY_OWNERS_COMMAND, _ -> witness.getLoadedGatewayOwners());
+    dispatcher.addCommand(
+        ADD_GATEWAY_OWNERS_COMMAND,
+        arguments -> {
+          GatewayOwners owners =
+              AdminJson.MAPPER.readValue(
+                  AdminCommand.getArgument(arguments, OWNERS_ARGUMENT), GatewayOwners.class);
+          // The command of a restore drill can reach a node of the original.
+          boolean isOwnEpoch = owners.epoch() != 0 && owners.epoch() == registry.get().getEpoch();
+          if (isOwnEpoch) {
+            witness.addGatewayOwners(owners);
+          }
+          return isOwnEpoch;
+        });
   }
 
   private static boolean replaceDocument(ConfigurationStore store, Map<String, String> arguments)

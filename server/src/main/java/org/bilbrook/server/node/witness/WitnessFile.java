@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -47,7 +46,7 @@ public final class WitnessFile {
   /** The fingerprints of the lineages, which 0.4.0 cannot read in {@link #FILE_NAME} either. */
   private static final String FINGERPRINTS_FILE_NAME = "fingerprints";
 
-  /** A UTF-8 line for each gateway id: the id, a space, and the name of its last firm. */
+  /** See {@link GatewayOwners#encodeText}. */
   private static final String GATEWAYS_FILE_NAME = "gateways";
 
   /** See {@link LeadershipPeriods#encodePeriods}. */
@@ -73,7 +72,7 @@ public final class WitnessFile {
   private byte @Nullable [] storedSites;
 
   private Map<Long, Set<String>> storedAddresses = Map.of();
-  private Map<Integer, String> storedOwners = Map.of();
+  private GatewayOwners storedOwners = GatewayOwners.EMPTY;
   private byte[] storedPeriods = new byte[0];
   private @Nullable Disk disk;
   private boolean hasCommitFile;
@@ -127,9 +126,9 @@ public final class WitnessFile {
         ChecksummedFile.storeBody(disk, FILE_NAME, LineageCodec.encodeLineages(lineages));
         storedLineages = lineages;
       }
-      Map<Integer, String> owners = store.getGatewayOwners();
+      GatewayOwners owners = store.getGatewayOwners();
       if (!owners.equals(storedOwners)) {
-        ChecksummedFile.storeBody(disk, GATEWAYS_FILE_NAME, encodeOwners(owners));
+        ChecksummedFile.storeBody(disk, GATEWAYS_FILE_NAME, owners.encodeText());
       }
       storedOwners = owners;
       byte[] periods = store.encodePeriods();
@@ -173,19 +172,9 @@ public final class WitnessFile {
         ChecksummedFile.loadBody(source, FINGERPRINTS_FILE_NAME));
   }
 
-  private static byte[] encodeOwners(Map<Integer, String> ownersByGatewayId) {
-    return new TreeMap<>(ownersByGatewayId)
-        .entrySet().stream()
-            .map(it -> it.getKey() + " " + it.getValue())
-            .collect(Collectors.joining("\n"))
-            .getBytes(UTF_8);
-  }
-
-  private static Map<Integer, String> loadOwners(Disk source) {
-    String text = UTF_8.decode(ChecksummedFile.loadBody(source, GATEWAYS_FILE_NAME)).toString();
-    return text.lines()
-        .map(line -> line.split(" ", 2))
-        .collect(Collectors.toMap(fields -> Integer.valueOf(fields[0]), fields -> fields[1]));
+  private static GatewayOwners loadOwners(Disk source) {
+    return GatewayOwners.decodeText(
+        UTF_8.decode(ChecksummedFile.loadBody(source, GATEWAYS_FILE_NAME)).toString());
   }
 
   private static byte[] encodeAddresses(Map<Long, Set<String>> addressesBySiteId) {

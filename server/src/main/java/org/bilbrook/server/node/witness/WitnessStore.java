@@ -51,7 +51,7 @@ public final class WitnessStore {
 
   private final LeadershipPeriods periods = new LeadershipPeriods();
 
-  private volatile Map<Integer, String> ownersByGatewayId = Map.of();
+  private volatile GatewayOwners gatewayOwners = GatewayOwners.EMPTY;
   private volatile boolean hasEarlierOwners;
   private @Nullable Lineage latest;
   private volatile List<Lineage> lineages = List.of();
@@ -74,9 +74,8 @@ public final class WitnessStore {
     return additionCount;
   }
 
-  /** Returns the name of the firm that has last had each gateway id, in any epoch. */
-  Map<Integer, String> getGatewayOwners() {
-    return ownersByGatewayId;
+  GatewayOwners getGatewayOwners() {
+    return gatewayOwners;
   }
 
   /**
@@ -84,25 +83,25 @@ public final class WitnessStore {
    *
    * @throws IllegalStateException until the owners that earlier processes have stored are loaded
    */
-  public Map<Integer, String> getCompleteGatewayOwners() {
+  public GatewayOwners getLoadedGatewayOwners() {
     if (!hasEarlierOwners) {
       throw new IllegalStateException("the gateway ids in data_directory are not loaded");
     }
-    return ownersByGatewayId;
+    return gatewayOwners;
   }
 
   /** Records the gateway ids of a registry, and keeps those that it lacks. */
-  public synchronized void recordGatewayOwners(Map<Integer, String> owners) {
-    Map<Integer, String> merged = new HashMap<>(ownersByGatewayId);
-    merged.putAll(owners);
-    ownersByGatewayId = Map.copyOf(merged);
+  public void recordGatewayOwners(Map<Integer, String> firmsByGatewayId) {
+    addGatewayOwners(new GatewayOwners(firmsByGatewayId, 0, Set.of()));
+  }
+
+  public synchronized void addGatewayOwners(GatewayOwners owners) {
+    gatewayOwners = gatewayOwners.mergeLater(owners);
   }
 
   /** Adds the owners that an earlier process has stored for ids that this one has not seen. */
-  synchronized void addEarlierGatewayOwners(Map<Integer, String> earlierOwners) {
-    Map<Integer, String> laterOwners = ownersByGatewayId;
-    recordGatewayOwners(earlierOwners);
-    recordGatewayOwners(laterOwners);
+  synchronized void addEarlierGatewayOwners(GatewayOwners earlierOwners) {
+    gatewayOwners = earlierOwners.mergeLater(gatewayOwners);
     hasEarlierOwners = true;
   }
 

@@ -31,6 +31,6 @@ class StoredWitnessTest {
     assertEquals(3, store.copyAddressesBySiteId().get(lineage.siteId()).size());
     assertEquals(
         Map.of(0, "acme", 1, "acme", 2, "engine", 3, "later", 4, "later"),
-        store.getCompleteGatewayOwners());
+        store.getLoadedGatewayOwners().firmsByGatewayId());
   }
 }

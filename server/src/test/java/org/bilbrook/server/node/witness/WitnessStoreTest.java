@@ -117,7 +117,24 @@ class WitnessStoreTest {
     restarted.recordGatewayOwners(Map.of(0, "gamma"));
     new WitnessFile(restarted, () -> FileDisk.createDirectory(directory), () -> 0).syncDisk();
 
-    assertEquals(Map.of(0, "gamma", 1, "beta"), restarted.getGatewayOwners());
+    assertEquals(Map.of(0, "gamma", 1, "beta"), restarted.getGatewayOwners().firmsByGatewayId());
+  }
+
+  @Test
+  void answersOfOtherWitnessesOutlastRestartButNotEpoch() {
+    var disk = new MemoryDisk(new Random(0), () -> 0);
+    store.addGatewayOwners(new GatewayOwners(Map.of(0, "acme"), 1, Set.of("relay-1")));
+    store.addGatewayOwners(new GatewayOwners(Map.of(1, ""), 2, Set.of("relay-2")));
+    store.addGatewayOwners(new GatewayOwners(Map.of(), 2, Set.of("relay-3")));
+    new WitnessFile(store, () -> disk, () -> 0).syncDisk();
+    var restarted = new WitnessStore();
+
+    restarted.recordGatewayOwners(Map.of(2, "beta"));
+    new WitnessFile(restarted, () -> disk, () -> 0).syncDisk();
+
+    assertEquals(
+        new GatewayOwners(Map.of(0, "acme", 1, "", 2, "beta"), 2, Set.of("relay-2", "relay-3")),
+        restarted.getLoadedGatewayOwners());
   }
 
   @Test
@@ -134,7 +151,7 @@ class WitnessStoreTest {
     new WitnessFile(restarted, () -> disk, () -> 0).syncDisk();
 
     assertEquals(List.of(LOST), restarted.getLineages());
-    assertEquals(Map.of(0, "acme"), restarted.getGatewayOwners());
+    assertEquals(Map.of(0, "acme"), restarted.getGatewayOwners().firmsByGatewayId());
   }
 
   @Test
