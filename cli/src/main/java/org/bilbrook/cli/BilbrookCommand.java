@@ -32,7 +32,7 @@ public final class BilbrookCommand {
   static final String OUTPUT_ERROR_MESSAGE = "cannot write to the standard output";
 
   /** In the order of the help text: first steps, firms, operators and audits. */
-  private static final Class<?>[] SUBCOMMANDS = {
+  static final Class<?>[] SUBCOMMANDS = {
     LocalCommand.class,
     SubmitCommand.class,
     ReferenceCommand.class,

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import org.bilbrook.cli.engine.ExampleEngine;
 import org.bilbrook.client.Credentials;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 /** Runs the example matching engine. */
@@ -27,11 +28,27 @@ final class ExampleEngineCommand implements Callable<Integer> {
   @Option(
       names = "--close",
       paramLabel = "PRODUCT=TIME",
+      converter = {ProductConverter.class, InstantConverter.class},
       description = "A gate closure, such as Q48=2027-01-10T11:55:00Z. Keep it across restarts.")
   private Map<String, Instant> closureTimes = new TreeMap<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     throw new IOException(ExampleEngine.runEngine(Credentials.load(credentialsFile), closureTimes));
+  }
+
+  /** picocli matches a map option's converters to its key and value by position. */
+  static final class ProductConverter implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      return text;
+    }
+  }
+
+  static final class InstantConverter implements ITypeConverter<Instant> {
+    @Override
+    public Instant convert(String text) {
+      return Instant.EPOCH.plusNanos(new TimeRangeOptions.TimeConverter().convert(text));
+    }
   }
 }
