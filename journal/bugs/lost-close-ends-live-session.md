@@ -18,5 +18,5 @@ A reversal does not renew the lease, so a dead client's end is no later than bef
 **Messages that needed no change.** A resumption lists the leader's sessions, so the worker closes the others, reports those that it lacks, and repeats its pending logons.
 Runs are retained until they are resolved, and outcomes are resent. Confirmations, allowances and lease renewals are superseded by the next one.
 
-**Tests.** All seven cases of `LostSessionMessageTest` failed first. `RandomMoveTest` combines moves, resets and failovers at random.
+**Tests.** Seven cases of `LostSessionMessageTest` failed first. `RandomMoveTest` combines moves, resets and failovers at random.
 It found a false session end in 3 of 300 seeds before the fix, and nothing in 1,500 after it.

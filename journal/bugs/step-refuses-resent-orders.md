@@ -15,4 +15,8 @@ The wider report hid [a repair](strict-bounds-at-repair.md) in strict mode, whic
 
 **Still refused:** orders that are resent across two steps, and a new session's backlog across any step.
 
+**Rejected without building it.** A new session could keep its report across one step that is no larger than that report, which widens nothing. But the new ingress has no probe from before the step, so it cannot
+[lower the earlier stamps](strict-bounds-at-repair.md), and in strict mode a backward step would raise later orders beyond a narrowed report. The client cannot limit this to forward steps:
+over a gap of 20 ms between two readings, its allowance for drift hides a step of 20 µs and its sign. A safe fix needs the last probe of the previous session in the first frame, and so a change of the protocol and of both clients.
+
 **Tests.** `ResendAfterStepTest`, and `BoundHistoryTest` for the regressions. `handoverAfterSmallStepRefusesNoOrder` is an expected failure.

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,21 @@ class LostGatewayPathTest {
     fixture.runMilliseconds(500);
 
     assertNoRefusal(200);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/stall-during-cut-off-refuses-orders.md")
+  void refusesNothingInSharedStallWhileRepliesAreDropped() {
+    dropReplies(GATEWAY_COUNT);
+    fixture.runMilliseconds(10);
+    fixture.simulation.partitionOneWay("gateway0", "ingress0");
+    fixture.runMilliseconds(50);
+    setGatewaysPaused(0, GATEWAY_COUNT, true);
+    fixture.runMilliseconds(30);
+    setGatewaysPaused(0, GATEWAY_COUNT, false);
+    fixture.runMilliseconds(500);
+
+    assertNoRefusal(310);
   }
 
   @ParameterizedTest

@@ -49,6 +49,36 @@ class LostSessionMessageTest {
     assertSessionContinues(predecessor);
   }
 
+  /** The client gives up a return to its preferred ingress only after the overlap's timeout. */
+  @ParameterizedTest
+  @ValueSource(ints = {460, 480})
+  void clientThatAbandonsMoveAfterLostCloseGetsEveryOutcome(int resetMs) {
+    var market = new OrderEntryFixture(2);
+    HandoverSupport.startTrading(market, 2);
+    SimulatedGateway gateway = market.gateways.getFirst();
+    market.workerNetworks[0].close();
+    market.simulation.resetConnections("ingress0");
+    market.runMilliseconds(500);
+    market.simulation.setDelay("ingress0", "gateway0", 50 * OrderEntryFixture.MILLISECOND_NS, 0);
+    market.startWorker(0);
+    // The outcomes go to the new session from its acceptance on.
+    market.runUntil(() -> gateway.client.getOutstandingCount() > 40);
+    market.simulation.partitionHosts("gateway0", "ingress0");
+    market.runMilliseconds(resetMs);
+
+    market.simulation.partitionOneWay("replica0", "ingress1");
+    market.runMilliseconds(30);
+    market.simulation.resetConnections("ingress1", "replica0");
+    market.simulation.healPartitions();
+    market.simulation.partitionHosts("gateway0", "ingress0");
+    market.runMilliseconds(100);
+    market.simulation.resetConnections("gateway0", "ingress0");
+    market.runMilliseconds(1000);
+
+    market.drainAndVerify();
+    assertTrue(gateway.isLoggedOn());
+  }
+
   /** The worker never learns of the hold, and so cannot end it. */
   @Test
   void handoverThatLosesItsAcceptanceAndClientHoldsNoOrder() {

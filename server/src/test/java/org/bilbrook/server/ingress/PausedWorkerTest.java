@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +43,22 @@ class PausedWorkerTest {
     long backdatedSequence = heavy.submitOrder(-1200 * MILLISECOND_NS);
     fixture.drainAndVerify();
     assertEquals(RefusalReason.WINDOW_CLOSED, heavy.refusals.get(backdatedSequence));
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/only-ingress-pause-refuses-orders.md")
+  void pauseOfOnlyIngressRefusesNoOrder() {
+    var market = new OrderEntryFixture(1);
+    market.startTrading(12, 1500);
+    market.runMilliseconds(1500);
+
+    market.workerNetworks[0].setPaused(true);
+    market.runMilliseconds(400);
+    market.workerNetworks[0].setPaused(false);
+    market.runMilliseconds(1000);
+    market.drainAndVerify();
+
+    assertEquals(0, market.countRefusals());
   }
 
   /** The paused leader observes no stall, and the gateway has no other ingress. */

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.bilbrook.client.clock.ClockSource;
+import org.bilbrook.protocol.RefusalReason;
 import org.bilbrook.server.replica.SimulatedLeader.Committed;
 import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,9 @@ class ResendAfterStepTest {
     fixture.runMilliseconds(2);
     setDatagramsLost(false);
     fixture.runMilliseconds(200);
+    Set<Long> resentSequences = Set.copyOf(trueTimesNs.keySet());
+    long laterSequence = gateway.submitOrder(0);
+    trueTimesNs.put(laterSequence, fixture.marketClock.getTimeNs());
     fixture.drainAndVerify();
 
     for (Committed order : fixture.leader.readFeed()) {
@@ -74,6 +79,10 @@ class ResendAfterStepTest {
         assertTrue(Math.abs(errorNs) <= order.declaredBoundNs(), order + ", errorNs " + errorNs);
       }
     }
+    assertTrue(gateway.sequencesByGatewaySequence.containsKey(laterSequence));
+    // The client cannot bound these orders. A fix that accepts them must pass the check above.
+    assertTrue(gateway.refusals.keySet().containsAll(resentSequences));
+    assertEquals(Set.of(RefusalReason.CLOCK_OUT_OF_RANGE), gateway.getRefusalReasons());
   }
 
   @Test
