@@ -119,18 +119,16 @@ final class LoadShedder {
       fairBytesPerNs =
           computeFairRate(sessions, detector.computeAdmittedBytesPerNs(), demandBytesPerNs);
       byteLimit = Math.min(byteLimit, (long) (fairBytesPerNs * elapsedNs));
+      double throughputBytesPerNs = Math.min(peakDemandBytesPerNs, peakResolvedBytesPerNs);
+      int senderCount = countSenders(sessions, throughputBytesPerNs);
       // At the start of a surge the rate is too low, and the mean backlog shows who caused it.
       double fairBacklogBytes =
           Math.max(
               fairBytesPerNs * detector.getTargetDelayNs(),
-              EXEMPT_MEAN_BACKLOG_SHARE
-                  * fragments.getBacklogLength()
-                  / Math.max(1, sessions.size()));
+              EXEMPT_MEAN_BACKLOG_SHARE * fragments.getBacklogLength() / senderCount);
       // A stall lowers the fair rate, and raises a light session's backlog to the mean, since the
       // heavy ones are limited. So a light session may queue its rate for the backlog's whole age.
-      double throughputBytesPerNs = Math.min(peakDemandBytesPerNs, peakResolvedBytesPerNs);
-      lightBytesPerNs =
-          LIGHT_SESSION_SHARE * throughputBytesPerNs / countSenders(sessions, throughputBytesPerNs);
+      lightBytesPerNs = LIGHT_SESSION_SHARE * throughputBytesPerNs / senderCount;
       double lightBacklogBytes =
           lightBytesPerNs * (fragments.getBacklogAgeNs(nowNs) + detector.getTargetDelayNs());
       lightExemptBacklogBytes =

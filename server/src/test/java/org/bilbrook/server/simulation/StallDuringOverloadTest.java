@@ -12,8 +12,9 @@ import org.bilbrook.server.setup.LocalTopology;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** All replicas pause while two gateways flood. They can commit over 300,000 orders a second. */
+/** Two gateways flood replicas that can commit over 300,000 orders a second, and may pause. */
 class StallDuringOverloadTest {
   private static final int HEAVY_SENDER_COUNT = 2;
   private static final int FIRST_IDLE_ID = 8;
@@ -41,6 +42,32 @@ class StallDuringOverloadTest {
     run.runForMs(stallMs);
     cluster.replicas.forEach(host -> host.setPaused(false));
     run.runForMs(1200);
+
+    assertOnlyHeavySendersRefused(run, startNs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {80_000, 140_000})
+  void startOfFloodRefusesOnlyHeavySendersBesideIdleGateways(
+      long lightOrdersPerSecond, @TempDir Path directory) throws IOException {
+    var run =
+        new LoadedRun(
+            ClusterTemplate.create(directory, LocalTopology.createDefault()),
+            Long.getLong("simulation.firstSeed", 0),
+            750);
+    run.setLoad(HEAVY_SENDER_COUNT, HEAVY_SENDER_COUNT + 8, lightOrdersPerSecond);
+    run.runForMs(2500);
+    run.setReplicaCoreCount(0.25);
+    run.runForMs(1500);
+    long startNs = run.simulation.getTimeNs();
+    run.setLoad(0, HEAVY_SENDER_COUNT, 1_500_000);
+    run.runForMs(2000);
+
+    assertOnlyHeavySendersRefused(run, startNs);
+  }
+
+  private static void assertOnlyHeavySendersRefused(LoadedRun run, long startNs) {
+    SimulatedCluster cluster = run.cluster;
     cluster.gateways.forEach(GatewayHost::stopSubmitting);
     run.runForMs(1000);
 
