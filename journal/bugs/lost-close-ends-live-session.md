@@ -18,5 +18,8 @@ A reversal does not renew the lease, so a dead client's end is no later than bef
 **Messages that needed no change.** A resumption lists the leader's sessions, so the worker closes the others, reports those that it lacks, and repeats its pending logons.
 Runs are retained until they are resolved, and outcomes are resent. Confirmations, allowances and lease renewals are superseded by the next one.
 
-**Tests.** Seven cases of `LostSessionMessageTest` failed first. `RandomMoveTest` combines moves, resets and failovers at random.
+**Tests.** Eight cases of `LostSessionMessageTest` fail without the fix, one of them with the Java client. `RandomMoveTest` combines moves, resets and failovers at random.
 It found a false session end in 3 of 300 seeds before the fix, and nothing in 1,500 after it.
+
+**Failed attempt.** A variant of the system simulation blocked replies to the Java clients and reset the leader's links. It found nothing in 21 runs without the fix, and was not kept.
+A client that moves because its ingress is silent gives up that session too if the move fails. It stays only after a planned move, whose acceptance must be lost within a round trip.

@@ -49,20 +49,31 @@ class LostSessionMessageTest {
     assertSessionContinues(predecessor);
   }
 
+  @Test
+  void clientThatAbandonsRevertedMoveKeepsItsSession() {
+    var market = new OrderEntryFixture(2);
+    market.enableCancelOnDisconnect(0);
+    market.runMilliseconds(20);
+    startReturn(market);
+
+    market.simulation.partitionOneWay("ingress0", "gateway0");
+    market.simulation.partitionOneWay("replica0", "ingress1");
+    market.simulation.resetConnections("replica0", "ingress1");
+    market.runMilliseconds(12);
+    market.simulation.healPartitions();
+    market.simulation.partitionOneWay("ingress0", "gateway0");
+    market.runMilliseconds(2500);
+
+    assertNoSessionEnd(market);
+    assertEquals(0, market.countRefusals());
+  }
+
   /** The client gives up a return to its preferred ingress only after the overlap's timeout. */
   @ParameterizedTest
   @ValueSource(ints = {460, 480})
   void clientThatAbandonsMoveAfterLostCloseGetsEveryOutcome(int resetMs) {
     var market = new OrderEntryFixture(2);
-    HandoverSupport.startTrading(market, 2);
-    SimulatedGateway gateway = market.gateways.getFirst();
-    market.workerNetworks[0].close();
-    market.simulation.resetConnections("ingress0");
-    market.runMilliseconds(500);
-    market.simulation.setDelay("ingress0", "gateway0", 50 * OrderEntryFixture.MILLISECOND_NS, 0);
-    market.startWorker(0);
-    // The outcomes go to the new session from its acceptance on.
-    market.runUntil(() -> gateway.client.getOutstandingCount() > 40);
+    SimulatedGateway gateway = startReturn(market);
     market.simulation.partitionHosts("gateway0", "ingress0");
     market.runMilliseconds(resetMs);
 
@@ -135,14 +146,34 @@ class LostSessionMessageTest {
     assertEquals(1, third.nextGatewaySequence);
   }
 
+  /**
+   * Returns gateway 0, on ingress1, while the acceptance of its return to ingress0 is in transit.
+   */
+  private static SimulatedGateway startReturn(OrderEntryFixture market) {
+    HandoverSupport.startTrading(market, 2);
+    SimulatedGateway gateway = market.gateways.getFirst();
+    market.workerNetworks[0].close();
+    market.simulation.resetConnections("ingress0");
+    market.runMilliseconds(500);
+    market.simulation.setDelay("ingress0", "gateway0", 50 * OrderEntryFixture.MILLISECOND_NS, 0);
+    market.startWorker(0);
+    // The outcomes go to the new session from its acceptance on.
+    market.runUntil(() -> gateway.client.getOutstandingCount() > 40);
+    return gateway;
+  }
+
+  private static void assertNoSessionEnd(OrderEntryFixture market) {
+    assertTrue(
+        market.leader.readFeed().stream().noneMatch(it -> it.declaredBoundNs() < 0),
+        "the feed has a session end");
+  }
+
   private void assertSessionContinues(RawGateway gateway) {
     fixture.runMilliseconds(1500);
     gateway.sendMessage(gateway.createFrame(8));
     fixture.runMilliseconds(50);
 
-    assertTrue(
-        fixture.leader.readFeed().stream().noneMatch(it -> it.declaredBoundNs() < 0),
-        "the feed has a session end");
+    assertNoSessionEnd(fixture);
     assertNull(gateway.disconnectCode);
     assertEquals(Map.of(1L, "ACKNOWLEDGED"), gateway.outcomes);
   }
