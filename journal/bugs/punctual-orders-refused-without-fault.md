@@ -54,5 +54,11 @@ In `quiet.toml`, 68 of the 311 were of gateways on demand that were still awaite
 | [A backlog behind a stalled worker](backlog-after-worker-stall.md) was charged to its firm | Nothing is refused, unless the worker stalls again before it has read the backlog. Then the reason is `OVERLOADED` |
 | [A second logon in one handover](interrupted-handover-refuses-as-late.md) counted as the gateway's own doing | The reason is `OVERLOADED` |
 
-**Open.** `quiet.toml` and `ramp.toml` have not been run since these fixes, so their targets of no refusal and 0.1% are not shown. An earlier run of `ramp.toml` had 22,069 refusals that no stall explained, at rates that the trace did not reach.
-The 10% of an independent model tester under overlapping faults did not recur. No deterministic test shows a remaining cause.
+**After those fixes.** Each scenario then ran once on the idle machine. `ramp.toml` on 10 CPUs refused 19 of 25.8 million orders as late, so it meets its target of 0.1%, and the 22,069 unexplained refusals of an earlier run did not recur.
+Nor did the 10% that an independent model tester had seen under overlapping faults. `quiet.toml` refused 63 of 13,369, against a target of none. A stall overlapped all but 5 of them, but no frame was over 11 ms late, and the market should wait for so short a shared stall.
+
+A simulation of that market, with random stalls of its two gateway threads, refused 0.5 to 3% too. The cause was in the Java client: [its linger time began late](linger-counts-from-submission.md). That is fixed.
+
+**Open.** `quiet.toml` has not run on an idle machine since that fix, so it is not shown that the real refusals had this cause. In one run on a crowded machine before it, 15 of 16 refused frames had waited for over `max_shared_stall`.
+
+There is no expected failure, because the simulation shows no remaining cause. [A stall of a single light gateway](lone-light-gateway-stall.md) has its own, and a stall beyond `max_shared_stall` is refused by design.

@@ -161,7 +161,7 @@ public final class EmbeddedGatewayClient implements Agent, AutoCloseable {
       sender.recordClock(settings.clockSource());
     }
     if (isFirstUnsent) {
-      sender.startLinger();
+      sender.startLinger(stampNs, !settings.isPublisher());
     }
     return gatewaySequence;
   }

@@ -64,6 +64,9 @@ final class FrameSender {
   /** The shortest interval since the phase was set. A longer one does not spread the phases. */
   private long phaseRangeNs = Long.MAX_VALUE;
 
+  /** The clock source's reading less the monotonic time, in the last probe. */
+  private long readingOffsetNs;
+
   /** False while unsent orders may be older than the previous frame. */
   private boolean isCaughtUp;
 
@@ -168,14 +171,19 @@ final class FrameSender {
     bounds.recordReading(readingNs, monotonicNs, clock.nanoTime() - monotonicNs);
   }
 
-  /** Starts the linger time of an order that has no unsent predecessor. */
-  void startLinger() {
+  /**
+   * Starts the linger time of a record that has no unsent predecessor. An order's time runs from
+   * {@code stampNs}, since its slot waits no longer for an order that was submitted late.
+   */
+  void startLinger(long stampNs, boolean isOrder) {
     if (lingerNs <= 0) {
       // A time that has passed, so that the caller's next duty cycle need not read a later one.
       limitDueTime(lastSendTimeNs);
     } else if (!isPeriodicOnly()) {
+      long nowNs = clock.nanoTime();
+      long ageNs = isOrder ? Math.max(0, nowNs + readingOffsetNs - stampNs) : 0;
       // A linger time of 1 ns means at once, also if the next duty cycle reads the same time.
-      limitDueTime(clock.nanoTime() + (lingerNs == 1 ? 0 : lingerNs));
+      limitDueTime(nowNs + (lingerNs == 1 ? 0 : Math.max(0, lingerNs - ageNs)));
     }
   }
 
@@ -191,6 +199,7 @@ final class FrameSender {
         && confirmedSequence < orders.getNextSequence() - 1) {
       bounds.recordStep();
     }
+    readingOffsetNs = probe.getReadingNs() - probe.getMonotonicNs();
     bounds.recordBound(probe.getReportedBoundNs());
     bounds.recordReading(probe.getReadingNs(), probe.getMonotonicNs(), sampler.getReadDurationNs());
     if (!canUseDatagram()) {
