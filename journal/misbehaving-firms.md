@@ -75,3 +75,16 @@ raised another gateway's worst latency to 7.6 and 8.1 ms.
 | **No credit in the first second of a session, once a gateway is looping** | Under 4 ms. The gateway is still awaited while it is punctual |
 
 A firm that keeps each session for over a second, or has a gateway at each worker, can still use every worker's credit.
+
+## In virtual time
+
+There is no expected-failure test, because the simulation meets the target. `ReconnectLoopLatencyTest` has the scenario's load on two workers, and requires the others' p99 to rise by at most 20%.
+Ten rejected logons a second leave it at 1.88 ms, and ten sessions with one frame raise it to 2.00. A temporary run with the scenario's rates of silent sessions, sessions with one frame, malformed frames and rejected logons together
+gave 1.95 ms against 1.76. That rest is the wait for a looping gateway while it is punctual: without the wait it was 1.77.
+
+These runs have no TLS, idle connections or CPU costs. A model of a host without a spare core would delay the others by its own constants, whatever the service did.
+
+**Wrong guess.** The test first failed, with 2.76 ms, and removing the wait changed nothing. It measured acknowledgements, which follow a gateway's frames. A ninth gateway on a worker makes `FramePacer` answer every second frame,
+whether or not that gateway misbehaves. The test now has outcomes sent at once.
+
+One further run on real processes, on the idle machine, had a p99 of 4.2 ms. It had no run without the misbehaving firms beside it, so it does not show the target. Of its slowest batches, 69% waited for the commit.

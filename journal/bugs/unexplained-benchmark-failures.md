@@ -21,3 +21,5 @@ from UTC and slewing. All 12 cases traded again. Only the pause of every host re
 For the path, we limited one simulated gateway's link to 200, 250 and 400 kB/s, dropped 0, 2, 20 or 100% of its datagrams, and raised its 2,000
 orders a second sixfold for 200 ms. All 12 cases recovered without a reconnection. On the narrowest link that took up to 3 s without loss, and up to 2 s
 with it. The simulated stream has no loss or congestion control, so a collapse of TCP itself is not covered.
+
+There is no expected-failure test. Without a trigger or a cause, a test could only inject the symptom, and would then fail whatever the service did.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.bilbrook.client.clock.ClockSource;
@@ -43,6 +44,7 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
   long firstGatewaySequence;
   long backpressureCount;
   long maxLatencyNs;
+  LongConsumer latencyObserver = _ -> {};
   long confirmationLimit = Long.MAX_VALUE;
   boolean isReadyForStoredOutcomes = true;
 
@@ -190,7 +192,9 @@ final class SimulatedGateway implements Agent, GatewayListener, ClockSource {
     lastOutcomeSequence = gatewaySequence;
     Long submitTimeNs = submitTimesNs.remove(gatewaySequence);
     if (submitTimeNs != null) {
-      maxLatencyNs = Math.max(maxLatencyNs, fixture.marketClock.getTimeNs() - submitTimeNs);
+      long latencyNs = fixture.marketClock.getTimeNs() - submitTimeNs;
+      maxLatencyNs = Math.max(maxLatencyNs, latencyNs);
+      latencyObserver.accept(latencyNs);
     }
   }
 
