@@ -29,8 +29,27 @@ and placed exact stamps over 600 µs early.
 | Quiet | 10.0% of 2,336 | 12.0% of 927 | 8.3% of 1,467 | 16% of 923 |
 | A load average of 140, where the script sent about a quarter of its orders | 5.4% of 629 | 6.5% of 294 | 0 of 248 | 5% of 57 |
 
-On the overloaded host the script ran in short slices, and raced only well inside them. We infer that those slices counted as bursts, whose further orders [are later](../../docs/concepts/fairness.md#bursts); the estimated rate was not recorded.
+On the overloaded host the script ran in short slices, and raced only well inside them. `BurstRace` reproduces that: a gateway that sends only in the 12, 8 or 6 ms before each race, of 25 ms, wins 5%, 5% and none.
+Pauses that cover over 70% of the time make the slices count as bursts, whose further orders [are later](../../docs/concepts/fairness.md#bursts). Averaging those would reward the first order of every burst, so this case is open.
 
-In one of three runs of a third model tester, also on a busy host, the clock was 5 to 10 µs early after its jitter had ended, and won 50 to 90%. That was not traced.
+## A lead after the jitter ends
 
-**Test.** `BurstRaceTest`: `gatewayWithVeryDenseTrafficWinsItsShare`, `gatewayWithOnOffTrafficWinsItsShare` and `exactStampsGainNothingUnderModelOfNoisyClock`.
+**Symptom.** In one of three runs of a third model tester, the clock was 5 to 10 µs early after its jitter had ended, and won 50 to 90%.
+
+**Trigger.** In simulation it needs jitter from the logon on. The tester's script with that change won 54 to 70% for 5 s in one of four runs on real processes, and none for 5 s in another. The tester's own run kept no probes.
+
+| Cause | Fix | Markets of 150 with an error over 4 µs, at 500 and 125 µs of jitter |
+|---|---|---|
+| | | 37 and 12 |
+| The first reading's jitter entered the usual rate between the host's clocks, as up to 3,000 ppm. The true rate then passed for a drift, and the transits that contradicted it for a new route | That rate's tolerance includes the jitter's extent | |
+| When the jitter ended, the tracked offset moved by its former error, which also passed for a route | The tolerance for a route uses the larger deviation of two blocks | 3 and 11 |
+| The baseline gave noisy blocks the weight of quiet ones | The weight includes the tracked offset's deviation. The extent also rose from 3 to 4.2 deviations | 1 and 7 |
+
+The rules were chosen on these seeds.
+
+**Cost.** In the first seconds of a session with over 10 µs of jitter, the host's clocks show only a faster drift. Transits still measure it.
+
+**What remains,** up to 6 µs: the baseline keeps an error of the noisy readings. The slew cancels it in full, but the leader corrects only a part of a small baseline.
+Moving that slew into the baseline once the jitter ends made it worse, with 3 and 30 markets, probably because the leader's estimate follows the baseline late.
+
+**Test.** `BurstRaceTest`: `gatewayWithVeryDenseTrafficWinsItsShare`, `gatewayWithOnOffTrafficWinsItsShare` and `exactStampsGainNothingUnderModelOfNoisyClock`. `JitterEndTest.endedJitterLeavesNoLargeCorrection` failed before. Each class has one expected failure.

@@ -103,6 +103,11 @@ final class Baseline {
   private double usualLocalRate;
   private double usualRateSpanNs;
   private double localDeviationNs;
+  private double previousLocalDeviationNs;
+
+  /** The error of the offsets between the host's clocks from which the usual rate was measured. */
+  private double usualRateErrorNs;
+
   private double recentLocalRate;
 
   /** How far the recent rate between the host's clocks is taken for a drift, from 0 to 1. */
@@ -158,8 +163,14 @@ final class Baseline {
    * Advances the slew by {@code localChangeNs}, the stamping clock's against the base clock.
    *
    * @param newLocalDeviationNs the deviation that jitter leaves in the difference of those clocks
+   * @param jitterDeviationNs the deviation of one reading, such as the first
    */
-  void predictSlew(double localChangeNs, double newLocalDeviationNs, double elapsedNs) {
+  void predictSlew(
+      double localChangeNs,
+      double newLocalDeviationNs,
+      double jitterDeviationNs,
+      double elapsedNs) {
+    previousLocalDeviationNs = localDeviationNs;
     localDeviationNs = newLocalDeviationNs;
     if (!(elapsedNs > 0)) {
       return;
@@ -167,6 +178,10 @@ final class Baseline {
     double rate = localChangeNs / elapsedNs;
     // The first block can be very short, and its rate only jitter.
     double usualSpanNs = usualRateSpanNs;
+    if (usualSpanNs < MIN_USUAL_RATE_SPAN_NS) {
+      usualRateErrorNs =
+          Math.max(MAX_LOCAL_OFFSET_ERROR_NS, JitterModel.EXTENT_SCORE * jitterDeviationNs);
+    }
     usualRateSpanNs = Math.min(usualSpanNs + elapsedNs, MAX_USUAL_RATE_SPAN_NS);
     double usualGain = Math.min(1, elapsedNs / usualRateSpanNs);
     recentLocalRate += Math.max(RECENT_GAIN, usualGain) * (rate - recentLocalRate);
@@ -177,7 +192,7 @@ final class Baseline {
                 - Numbers.computeInlierWeight(
                     recentLocalRate - usualLocalRate,
                     2 * MIN_LOCAL_DRIFT_RATE
-                        + MAX_LOCAL_OFFSET_ERROR_NS / usualSpanNs
+                        + usualRateErrorNs / usualSpanNs
                         + 2 * localDeviationNs / MIN_USUAL_RATE_SPAN_NS);
     usualLocalRate += (1 - driftShare) * usualGain * (rate - usualLocalRate);
     // Over a pause, a small error of the usual rate would add up to a large slew.
@@ -340,8 +355,10 @@ final class Baseline {
             Math.abs(measureSlewNs(filter, symmetricOffsetNs + commonMovementNs, slewNs) - slewNs));
     double pathNs = symmetricOffsetNs - offsetNs - slewNs;
     double excessNs = filter.getDelayNs() - delayNs;
+    // When jitter ends, the tracked offset moves by the error that it had in the previous block.
+    double localNoiseNs = Math.max(localDeviationNs, previousLocalDeviationNs);
     double toleranceNs =
-        MAX_RAW_CHANGE_NS + unobservedNs + DRIFT_SCORE * Math.hypot(getNoiseNs(), localDeviationNs);
+        MAX_RAW_CHANGE_NS + unobservedNs + DRIFT_SCORE * Math.hypot(getNoiseNs(), localNoiseNs);
     if (Math.abs(pathNs) + Math.abs(excessNs) < toleranceNs
         || (Math.abs(excessNs) < toleranceNs
             && Math.abs(routeDelayNs) > 2 * toleranceNs
@@ -380,6 +397,7 @@ final class Baseline {
         1
             / (variance
                 + WANDER_VARIANCE
+                + Numbers.square(localDeviationNs)
                 + Numbers.square(computeDelayChangeNs(filter))
                 + pathNs * pathNs
                 + Numbers.square(delayGapNs / 7));

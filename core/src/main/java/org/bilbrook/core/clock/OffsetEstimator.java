@@ -202,6 +202,7 @@ final class OffsetEstimator {
       baseline.predictSlew(
           localOffsetNs - steps.getSumNs() - blockLocalOffsetNs,
           Math.sqrt(readings.getOffsetVariance()),
+          jitter.getDeviationNs(),
           timeNs - blockTimeNs);
       blockLocalOffsetNs = localOffsetNs - steps.getSumNs();
       blockTimeNs = timeNs;

@@ -9,6 +9,8 @@ import java.util.stream.LongStream;
 import org.bilbrook.core.clock.ClockStatus;
 import org.bilbrook.core.clock.ClockSummary;
 import org.bilbrook.core.clock.PathEvidence;
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,16 @@ class BurstRaceTest {
 
     assertTrue(result.winShare() >= 0.08, result.toString());
     assertTrue(result.winShare() <= (jitterUs < 70 ? 0.3 : 0.2), result.toString());
+  }
+
+  /** The gateway sends only in the 6 ms before each race, as on a host that is short of CPU. */
+  @Test
+  @ExpectedFailure("journal/bugs/dense-traffic-loses-races.md")
+  void gatewayThatRacesOnlyAtEndOfBurstWinsItsShare() {
+    var dutyCycle = new BurstRace.DutyCycle(25, 19, 0);
+    BurstRace.Result result = new BurstRace(500, 1, 0, 40_000, 0, dutyCycle).runRaces(SEED);
+
+    assertTrue(result.winShare() >= 0.08, result.toString());
   }
 
   @ParameterizedTest

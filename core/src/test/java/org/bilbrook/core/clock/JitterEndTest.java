@@ -1,0 +1,44 @@
+package org.bilbrook.core.clock;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.bilbrook.transport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/** A clock without an offset is noisy from its logon, and has 3 us of jitter from 3 s on. */
+class JitterEndTest {
+  private static final int SEED_COUNT = 60;
+
+  @Test
+  void endedJitterLeavesNoLargeCorrection() {
+    assertCorrectionsAfterJitter(500, 6);
+  }
+
+  /** A lead of 4 us wins about half of the six-way ties among such clocks. */
+  @Test
+  @ExpectedFailure("journal/bugs/dense-traffic-loses-races.md")
+  void endedJitterLeavesNoLead() {
+    assertCorrectionsAfterJitter(125, 4);
+  }
+
+  private static void assertCorrectionsAfterJitter(double jitterUs, double toleranceUs) {
+    for (int seed = 1; seed <= SEED_COUNT; seed++) {
+      var market = new SimulatedMarket(seed, 1);
+      for (int index = 0; index < 6; index++) {
+        SimulatedGateway each = market.addGateway(0, 0, 20, 15);
+        each.hasRawTime = true;
+        each.frameIntervalUs = 1_000;
+        each.uplinkQueueingUs = timeS -> 10;
+        each.downlinkQueueingUs = timeS -> 10;
+        each.monotonicRateError = 0;
+      }
+      SimulatedGateway gateway = market.gateways.get(0);
+      gateway.jitterUs = timeS -> timeS < 3 ? jitterUs : 3;
+      market.runFor(4.5);
+      gateway.clearStatistics();
+      market.runFor(3);
+
+      assertEquals(0, gateway.getCorrectionErrorUs(), toleranceUs, "seed " + seed);
+    }
+  }
+}
