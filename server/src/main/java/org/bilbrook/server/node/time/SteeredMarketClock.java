@@ -108,6 +108,12 @@ final class SteeredMarketClock implements MarketClock {
     requestedFloorNs.accumulateAndGet(newFloorNs, Math::max);
   }
 
+  /** Returns how far the mapping is behind the time at which this clock stands still, or 0. */
+  long measureLeadNs() {
+    long timeNs = getTimeNs();
+    return Math.max(0, timeNs - toMarketTimeNs(monotonicClock.nanoTime()));
+  }
+
   long getRequestedFloorNs() {
     return requestedFloorNs.get();
   }

@@ -238,11 +238,11 @@ public final class TimeSynchronizer implements ScheduledAgent {
         || mesh.countClockJumps(PeerLink.JumpSource.UNKNOWN, nowNs) > peers.size()) {
       // A jump against most peers is this node's own, as after a migration of its virtual machine.
       clock.setUnsynchronized();
-    } else if (reference == null && !clock.isInitialized()) {
+    } else if (reference == null && !clock.isSynchronized() && !canResumeOwnTime(replicas, nowNs)) {
       bootstrapTime(peers, replicas, nowNs);
     } else if (reference == null || isInHoldover) {
       clock.setQuality(
-          clock.isSynchronized() || (ownIndex < replicaCount && replicas.size() > replicaCount / 2),
+          clock.isSynchronized() || canResumeOwnTime(replicas, nowNs),
           true,
           clock.getTrackedBoundNs() + (long) (elapsedNs * HOLDOVER_DRIFT));
     } else if (reference.index() == ownIndex) {
@@ -267,6 +267,15 @@ public final class TimeSynchronizer implements ScheduledAgent {
     clock.setUtcOffsetNs(
         wallClocks.clampToMedianNs(timeNs + clock.getUtcOffsetNs(), replicas) - timeNs);
     updateUtcTime(timeNs + clock.getUtcOffsetNs(), replicas.size() > replicaCount / 2, elapsedNs);
+  }
+
+  /** Returns whether this replica has lost market time in a jump that a majority has shared. */
+  private boolean canResumeOwnTime(List<PeerView> replicas, long nowNs) {
+    long timeNs = clock.toMarketTimeNs(nowNs);
+    return ownIndex < replicaCount
+        && clock.isInitialized()
+        && clock.measureLeadNs() <= AGREEMENT_NS
+        && replicas.stream().filter(it -> isInAgreement(it, timeNs, 0)).count() > replicaCount / 2;
   }
 
   /**
@@ -347,6 +356,10 @@ public final class TimeSynchronizer implements ScheduledAgent {
             .skip(replicaCount / 2)
             .findFirst()
             .orElse(Long.MAX_VALUE);
+    if (clock.isInitialized() && clock.measureLeadNs() > AGREEMENT_NS) {
+      // A clock that stands still cannot start market time, so no replica may defer to it.
+      majorityBoundNs = Long.MAX_VALUE;
+    }
     if (replicas.size() > maxTrackedReplicaCount) {
       maxTrackedReplicaCount = replicas.size();
       replicaJoinTimeNs = nowNs;
@@ -370,7 +383,8 @@ public final class TimeSynchronizer implements ScheduledAgent {
 
   /**
    * Starts market time on one replica of a majority in which none has it: from the nodes that
-   * outlived the replicas, or else from the replica hosts' real-time clocks.
+   * outlived the replicas, or else from the replica hosts' real-time clocks. That replica may also
+   * have lost market time in a jump.
    */
   private void bootstrapTime(List<PeerView> peers, List<PeerView> replicas, long nowNs) {
     long delayNs =
@@ -410,7 +424,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
 
   private void startMarketTime(long timeNs, List<PeerView> replicas, long nowNs) {
     clock.setMapping(new TimeMapping(nowNs, timeNs, wallClocks.clampToMedianSlew(0, replicas)));
-    clock.setQuality(true, false, 0);
+    if (clock.measureLeadNs() <= AGREEMENT_NS) {
+      clock.setQuality(true, false, 0);
+    }
   }
 
   private void followReference(
@@ -448,8 +464,7 @@ public final class TimeSynchronizer implements ScheduledAgent {
     // After a step back the clock stands still until the mapping has caught up. It stays usable if
     // its users have already allowed for that lead, as after a start behind an uneven delay.
     long maxLeadNs = AGREEMENT_NS + (clock.isSynchronized() ? clock.getTrackedBoundNs() : 0);
-    long timeNs = clock.getTimeNs();
-    long leadNs = Math.max(0, timeNs - clock.toMarketTimeNs(host.monotonicClock().nanoTime()));
+    long leadNs = clock.measureLeadNs();
     long knownErrorNs = Math.abs(targetNs - clock.toMarketTimeNs(nowNs)) + leadNs;
     clock.setQuality(
         leadNs <= maxLeadNs,

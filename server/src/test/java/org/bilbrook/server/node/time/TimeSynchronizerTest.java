@@ -754,6 +754,42 @@ class TimeSynchronizerTest {
     assertEquals(0, (double) (observer.getErrorNs() - initialErrorNs), 600_000);
   }
 
+  /** A replica whose clock has jumped forward stands still, and so stays unsynchronized. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 600000, 2, true",
+    "1, 300, 2, true",
+    "2, -300, 2, true",
+    "0, 600000, 1, true",
+    "0, 600000, 2, false",
+    "1, -300, 2, false"
+  })
+  void jumpOfOnlyRunningReplicaDoesNotMoveMarketTime(
+      int survivorIndex, long jumpMs, int restartCount, boolean hasOtherNodes) {
+    startNodes();
+    Node survivor = nodes.get(survivorIndex);
+    List<Node> stoppedReplicas = new ArrayList<>(nodes.subList(0, REPLICA_COUNT));
+    stoppedReplicas.remove(survivor);
+    stoppedReplicas.forEach(node -> node.network.close());
+    simulation.runFor(SECOND_NS);
+    survivor.originNs += jumpMs * MILLISECOND_NS;
+    survivor.hostErrorNs += jumpMs * MILLISECOND_NS;
+    simulation.runFor(400 * MILLISECOND_NS);
+    if (!hasOtherNodes) {
+      nodes.subList(REPLICA_COUNT, NODE_COUNT).forEach(node -> node.network.close());
+    }
+    stoppedReplicas.subList(0, restartCount).forEach(Node::start);
+
+    for (int step = 0; step < 400; step++) {
+      simulation.runFor(10 * MILLISECOND_NS);
+      for (Node node : nodes.stream().filter(Node::isSynchronized).toList()) {
+        assertEquals(0, (double) node.getErrorNs(), 2 * MILLISECOND_NS, "node " + node.index);
+      }
+    }
+    assertTrue(stoppedReplicas.getFirst().isSynchronized());
+    assertEquals(jumpMs < 1000, survivor.isSynchronized());
+  }
+
   @Test
   void replicasWithDifferentPeersDoNotAllDeferStartToAnother() {
     long[] boundsNs = {400_000, 300_000, 100_000};
