@@ -18,4 +18,9 @@ to the checker. Any other run touches its memory before the load. In the same ru
 With 30 CPUs to itself, commit 9bde6c28 held the rate for all 20 minutes, in one run; [the figures](../../docs/reference/performance.md#twenty-minutes-at-the-peak) are in the manual.
 That run preceded the fix of the corrections, and had 3,724 orders inverted beyond true reported bounds, all beside stalls. It has not been repeated.
 
-**Test.** `RecordingSetTest.replaysEventsAfterTheDelayFarBelowTheMemoryLimit` and `ThreadLayoutTest` cover the harness's part. None shows the rest, which needs the whole machine for minutes.
+**Inversions since that fix.** One run of `degrade.toml` inverted 1,615 pairs beyond reported bounds, in which 8 of 17.8 million orders of good clocks were late. The worst was stamped in the last millisecond before its clock stepped back by 500 µs.
+A frame has one correction, which includes the step, so that order was 484 µs late, within its declared bound. That passes about 290 orders at the scenario's rate. The other seven were not recorded.
+[The guarantees](../../docs/concepts/guarantees.md) allow it: reported bounds order only under `strict_reported_bounds`, where a step's frame has no correction. The earlier correction would instead put the orders after the step early.
+Correcting both needs the step's position in the frame, which the protocol does not carry.
+
+**Test.** The expected failure in `StalledProbeTest` shows the order before a step. `RecordingSetTest.replaysEventsAfterTheDelayFarBelowTheMemoryLimit` and `ThreadLayoutTest` cover the harness's part. None shows the rest, which needs the whole machine for minutes.

@@ -28,6 +28,7 @@ It has left the ingress before the step is known, and its batch can be committed
 ## Not covered
 
 A step [within the jitter](signals-win-strict-races.md) lowers no stamp and refuses no order, so a later order can leave a narrowed report by up to that step. Refusing there would hit every noisy clock that signals small steps.
+The step's frame carries only the wider report, so a refusal that is limited to repairs needs that frame to wait for the next probe, or a second report in the protocol. Neither was built.
 
 On real processes of an overloaded host, with 50 repairs in 10 s, one run inverted 7 pairs by up to 233 µs, and three others none. Those pairs were not traced.
 

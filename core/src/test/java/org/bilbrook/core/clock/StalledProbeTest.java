@@ -2,6 +2,7 @@ package org.bilbrook.core.clock;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,20 @@ class StalledProbeTest {
 
       assertErrorUntil(gateway, 5.3, ERROR_US, REPORT_US);
     }
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/soak-collapses.md")
+  void orderBeforeStepInItsFrameStaysWithinReport() {
+    SimulatedGateway gateway = createGateway(0, true);
+    gateway.runUntil(4);
+    gateway.clearStatistics();
+    double stepTimeS = gateway.getTimeS() + gateway.frameIntervalUs / 2e6;
+    gateway.offsetUs = timeS -> timeS < stepTimeS ? ERROR_US : -500;
+    gateway.maxOrderPhase = 0.4;
+    gateway.runUntil(stepTimeS);
+
+    assertEquals(0, gateway.maxResidualUs, REPORT_US);
   }
 
   /** No daemon adjusts a raw clock, so the filter's new rate is the path's. */

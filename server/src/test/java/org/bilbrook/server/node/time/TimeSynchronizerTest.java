@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
+import org.bilbrook.transport.ExpectedFailure;
 import org.bilbrook.transport.Security;
 import org.bilbrook.transport.SimulatedNetwork;
 import org.bilbrook.transport.Simulation;
@@ -750,6 +751,22 @@ class TimeSynchronizerTest {
         nodes.getFirst().originNs -= (long) (simulation.getTimeNs() * changePpm * 1e-6);
       }
     }
+
+    assertEquals(0, (double) (observer.getErrorNs() - initialErrorNs), 600_000);
+  }
+
+  /** Each probe waits for up to 4 ms, as on a host that is short of CPU. */
+  @Test
+  @ExpectedFailure("journal/bugs/reference-oscillator-sets-rate.md")
+  void changeOfReferenceOscillatorIsOutvotedOnCongestedLinks() {
+    startNodes();
+    simulation.setDelay(50_000, 4 * MILLISECOND_NS);
+    simulation.runFor(8 * SECOND_NS);
+    Node observer = nodes.get(3);
+    long initialErrorNs = observer.getErrorNs();
+    nodes.getFirst().rateError += 200e-6;
+    nodes.getFirst().originNs -= (long) (simulation.getTimeNs() * 200e-6);
+    simulation.runFor(8 * SECOND_NS);
 
     assertEquals(0, (double) (observer.getErrorNs() - initialErrorNs), 600_000);
   }
