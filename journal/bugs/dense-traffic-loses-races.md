@@ -49,7 +49,10 @@ The rules were chosen on these seeds.
 
 **Cost.** In the first seconds of a session with over 10 µs of jitter, the host's clocks show only a faster drift. Transits still measure it.
 
-**What remains,** up to 6 µs: the baseline keeps an error of the noisy readings. The slew cancels it in full, but the leader corrects only a part of a small baseline.
+**What remains.** With these fixes, four runs on real processes at a load average of 170 ended with errors of 3 to 14 µs, and two won nearly every tie. Their recorded probes showed a fourth cause.
+With few probes, one noisy reading moves the tracked offset by over 20 µs, which counts as a step and is corrected in full. Requiring an unsignalled step to exceed a deviation of the jitter is left to try.
+
+With dense probes, up to 6 µs remain: the baseline keeps an error of the noisy readings. The slew cancels it in full, but the leader corrects only a part of a small baseline.
 Moving that slew into the baseline once the jitter ends made it worse, with 3 and 30 markets, probably because the leader's estimate follows the baseline late.
 
-**Test.** `BurstRaceTest`: `gatewayWithVeryDenseTrafficWinsItsShare`, `gatewayWithOnOffTrafficWinsItsShare` and `exactStampsGainNothingUnderModelOfNoisyClock`. `JitterEndTest.endedJitterLeavesNoLargeCorrection` failed before. Each class has one expected failure.
+**Test.** `BurstRaceTest`: `gatewayWithVeryDenseTrafficWinsItsShare`, `gatewayWithOnOffTrafficWinsItsShare` and `exactStampsGainNothingUnderModelOfNoisyClock`. `JitterEndTest.endedJitterLeavesNoLargeCorrection` failed before. Both classes have expected failures.

@@ -28,7 +28,7 @@ Holding every new session until a probe returns was rejected: it would leave a w
 **Fix.** `JumpHold` keeps transits out of the filter while a jump or a logon is unverified, and while [the node corrects its time](wider-node-bound-admits-false-shift.md). The filter then sees only the net movement.
 Overdue time probes also lift the limit of one hold in 800 ms, because no firm can cause them.
 
-On real processes of a busy host, the tester's script flagged clocks in 3 of 7 runs before, and in none of 6 afterwards. No correction then exceeded 8 µs.
+On real processes of a busy host, the tester's script flagged clocks in 3 of 7 runs before, and in none of 8 afterwards. Six of those were replayed, and had no correction over 8 µs.
 
 **Cost.** A jump of a gateway's own raw clock is corrected up to 100 ms after its verification, instead of after the jump.
 

@@ -11,25 +11,33 @@ class JitterEndTest {
 
   @Test
   void endedJitterLeavesNoLargeCorrection() {
-    assertCorrectionsAfterJitter(500, 6);
+    assertCorrectionsAfterJitter(500, 1_000, 10, 6);
   }
 
   /** A lead of 4 us wins about half of the six-way ties among such clocks. */
   @Test
   @ExpectedFailure("journal/bugs/dense-traffic-loses-races.md")
   void endedJitterLeavesNoLead() {
-    assertCorrectionsAfterJitter(125, 4);
+    assertCorrectionsAfterJitter(125, 1_000, 10, 4);
   }
 
-  private static void assertCorrectionsAfterJitter(double jitterUs, double toleranceUs) {
+  /** With few probes, one reading moves the offset by a step, which no queued transit cancels. */
+  @Test
+  @ExpectedFailure("journal/bugs/dense-traffic-loses-races.md")
+  void endedJitterOfSparseProbesLeavesNoLargeCorrection() {
+    assertCorrectionsAfterJitter(500, 16_000, 1_000, 6);
+  }
+
+  private static void assertCorrectionsAfterJitter(
+      double jitterUs, double frameIntervalUs, double queueingUs, double toleranceUs) {
     for (int seed = 1; seed <= SEED_COUNT; seed++) {
       var market = new SimulatedMarket(seed, 1);
       for (int index = 0; index < 6; index++) {
         SimulatedGateway each = market.addGateway(0, 0, 20, 15);
         each.hasRawTime = true;
-        each.frameIntervalUs = 1_000;
-        each.uplinkQueueingUs = timeS -> 10;
-        each.downlinkQueueingUs = timeS -> 10;
+        each.frameIntervalUs = frameIntervalUs;
+        each.uplinkQueueingUs = timeS -> queueingUs;
+        each.downlinkQueueingUs = timeS -> queueingUs;
         each.monotonicRateError = 0;
       }
       SimulatedGateway gateway = market.gateways.get(0);

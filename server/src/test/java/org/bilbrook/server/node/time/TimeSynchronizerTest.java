@@ -771,6 +771,28 @@ class TimeSynchronizerTest {
     assertEquals(0, (double) (observer.getErrorNs() - initialErrorNs), 600_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void suspensionOfOnlyRunningReplicaDoesNotMoveMarketTime(int survivorIndex) {
+    startNodes();
+    Node survivor = nodes.get(survivorIndex);
+    List<Node> stoppedReplicas = List.of(nodes.get(1 - survivorIndex), nodes.get(2));
+    stoppedReplicas.forEach(node -> node.network.close());
+    simulation.runFor(SECOND_NS);
+    survivor.network.setPaused(true);
+    simulation.runFor(3 * SECOND_NS);
+    survivor.originNs -= 3 * SECOND_NS;
+    survivor.network.setPaused(false);
+    for (Node replica : stoppedReplicas) {
+      replica.start();
+      simulation.runFor(4 * SECOND_NS);
+      assertTrue(replica.isSynchronized() && survivor.isSynchronized());
+      assertEquals(0, (double) replica.getErrorNs(), 2 * MILLISECOND_NS);
+    }
+
+    assertAllNearTrueTime(2 * MILLISECOND_NS);
+  }
+
   /** A replica whose clock has jumped forward stands still, and so stays unsynchronized. */
   @ParameterizedTest
   @CsvSource({
