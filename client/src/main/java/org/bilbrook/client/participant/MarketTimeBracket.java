@@ -19,11 +19,20 @@ final class MarketTimeBracket {
   /** How long a slew is assumed to continue after the last evidence of it. */
   private static final long SLEW_TIMEOUT_NS = 1_000_000_000;
 
+  /** Exceeds the time for which a relay states its time without another host's confirmation. */
+  private static final long BACKWARD_STEP_TIMEOUT_NS = 5_000_000_000L;
+
   private final OffsetInterval driftInterval = new OffsetInterval(DRIFT_SHIFT);
   private final OffsetInterval slewInterval = new OffsetInterval(SLEW_SHIFT);
   private final boolean isClockRaw;
   private boolean isSlewing;
   private long slewEndNs;
+
+  /** Whether each probe since that of {@link #firstContradictionNs} was below the lower bound. */
+  private boolean isContradicted;
+
+  private long firstContradictionNs;
+  private boolean hasSteppedBack;
 
   MarketTimeBracket(boolean isClockRaw) {
     this.isClockRaw = isClockRaw;
@@ -31,6 +40,12 @@ final class MarketTimeBracket {
 
   /** Records a relay timestamp that was received at {@code receiveTimeNs}. */
   void addRelayTime(long marketTimeNs, long receiveTimeNs) {
+    if (hasSteppedBack) {
+      hasSteppedBack = false;
+      isContradicted = false;
+      driftInterval.clearBounds();
+      slewInterval.clearBounds();
+    }
     isSlewing &= receiveTimeNs - slewEndNs < 0;
     driftInterval.raiseLowerBound(marketTimeNs, receiveTimeNs);
     slewInterval.raiseLowerBound(marketTimeNs, receiveTimeNs);
@@ -48,6 +63,12 @@ final class MarketTimeBracket {
       slewInterval.lowerUpperBound(sendTimeNs, marketTimeNs);
       driftInterval.lowerUpperBound(sendTimeNs, marketTimeNs);
       detectSlew();
+      isContradicted = false;
+    } else if (isContradicted) {
+      hasSteppedBack = sendTimeNs - firstContradictionNs > BACKWARD_STEP_TIMEOUT_NS;
+    } else {
+      isContradicted = true;
+      firstContradictionNs = sendTimeNs;
     }
   }
 
@@ -95,6 +116,11 @@ final class MarketTimeBracket {
 
     OffsetInterval(int shift) {
       this.shift = shift;
+    }
+
+    void clearBounds() {
+      hasLowerBound = false;
+      hasUpperBound = false;
     }
 
     void raiseLowerBound(long marketTimeNs, long nowNs) {

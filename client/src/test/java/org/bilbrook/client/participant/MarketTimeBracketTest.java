@@ -100,6 +100,24 @@ class MarketTimeBracketTest {
     assertFalse(bracket.isKnown());
   }
 
+  /** At first, the step may be that of a relay that has not noticed a pause of its host. */
+  @Test
+  void followsLastingBackwardStepOfMarketTime() {
+    var bracket = new MarketTimeBracket(/* isClockRaw= */ true);
+    for (long nowNs = 0; nowNs < 10 * SECOND_NS; nowNs += SECOND_NS / 10) {
+      long marketTimeNs = EPOCH_NS + nowNs - (nowNs < SECOND_NS ? 0 : 600 * SECOND_NS);
+      bracket.addRelayTime(marketTimeNs - 50_000, nowNs);
+      bracket.addProbeArrival(nowNs - 100_000, marketTimeNs - 50_000);
+
+      long expectedNs = nowNs <= 6 * SECOND_NS ? EPOCH_NS + nowNs : marketTimeNs;
+      if (nowNs <= 6 * SECOND_NS || nowNs >= 7 * SECOND_NS) {
+        assertTrue(bracket.isKnown());
+        long excessNs = bracket.getUpperBoundNs(nowNs) - expectedNs;
+        assertTrue(excessNs >= 0 && excessNs < 5_000_000, "nowNs " + nowNs + ": " + excessNs);
+      }
+    }
+  }
+
   private static long drawDelayNs(Random random) {
     return 10_000L + random.nextInt(random.nextInt(10) == 0 ? 2_000_000_000 : 100_000);
   }
