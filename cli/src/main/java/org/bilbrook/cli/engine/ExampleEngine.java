@@ -59,6 +59,8 @@ public final class ExampleEngine implements FeedListener {
   private long seenCount;
   private long lastSeenSequence;
 
+  private long feedEpoch;
+
   /** The sequence number of this gateway's last result that the log had at the logon. */
   private long lastPublishedSequence = Long.MAX_VALUE;
 
@@ -111,6 +113,7 @@ public final class ExampleEngine implements FeedListener {
       throw new IllegalStateException(
           "the feed has no orders; the firm needs the role participant");
     }
+    feedEpoch = delivery.getPosition().epoch();
     BatchView batch = delivery.getBatch();
     delivery.getEvents().forEach(market::applyEvent);
     int payloadOffset = batch.getFirstPayloadOffset();
@@ -209,8 +212,10 @@ public final class ExampleEngine implements FeedListener {
     unpublishedResults.addLast(new Result(label, text));
   }
 
+  /** After a restore, the logon can succeed before the feed shows which orders were lost. */
   private void publishResults() {
     while (publisher != null
+        && publisher.getEpoch() == feedEpoch
         && lastSeenSequence >= lastPublishedSequence
         && !unpublishedResults.isEmpty()) {
       submitResult(publisher, unpublishedResults.removeFirst());

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,12 +45,7 @@ class ExampleEngineTest {
   void survivesIngressOutageButNotRejectionOrOtherRules(@TempDir Path directory) throws Exception {
     var topology = LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1);
     try (var cluster = LocalCluster.start(directory, topology)) {
-      cluster.awaitReady(LocalCluster.START_TIMEOUT);
-      var roles = Set.of(FirmRole.PUBLISHER, FirmRole.PARTICIPANT);
-      Credentials credentials =
-          cluster
-              .addFirms(List.of(new FirmSpec("engine", roles, 1, Firm.NO_RATE_LIMIT)))
-              .getFirst();
+      Credentials credentials = addEngineFirm(cluster);
       GatewaySettings settings = GatewaySettings.create(credentials);
       Credentials reader =
           cluster
@@ -95,12 +91,7 @@ class ExampleEngineTest {
   void omitsNoResultAfterRefusalOnItsGateway(@TempDir Path directory) throws Exception {
     var topology = LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1);
     try (var cluster = LocalCluster.start(directory, topology)) {
-      cluster.awaitReady(LocalCluster.START_TIMEOUT);
-      var roles = Set.of(FirmRole.PUBLISHER, FirmRole.PARTICIPANT);
-      Credentials credentials =
-          cluster
-              .addFirms(List.of(new FirmSpec("engine", roles, 1, Firm.NO_RATE_LIMIT)))
-              .getFirst();
+      Credentials credentials = addEngineFirm(cluster);
       var refusals = new LinkedBlockingQueue<RefusalReason>();
       var listener =
           new GatewayListener() {
@@ -125,6 +116,52 @@ class ExampleEngineTest {
       assertEquals(List.of("Q48"), runUntilResults(credentials, 1, "Q48"));
       assertEquals(List.of("Q48", "Q49"), runUntilResults(credentials, 2, "Q48", "Q49"));
     }
+  }
+
+  /** A second cluster stands for the restored one, which lacks what the engine's feed has shown. */
+  @Test
+  void publishesNothingInEpochThatItsFeedHasNotReached(@TempDir Path directory) throws Exception {
+    var topology = LocalTopology.createDefault().withIngresses(1, 1).withRelays(1, 1);
+    try (var lost = LocalCluster.start(directory.resolve("lost"), topology);
+        var restored = LocalCluster.start(directory.resolve("restored"), topology)) {
+      Credentials feedCredentials = addEngineFirm(lost);
+      GatewaySettings gateway = GatewaySettings.create(addEngineFirm(restored));
+      Map<String, Instant> closureTimes = Map.of("Q48", Instant.EPOCH);
+      Thread thread =
+          Thread.ofPlatform()
+              .start(
+                  new FutureTask<>(
+                      () -> ExampleEngine.runEngine(feedCredentials, gateway, closureTimes)));
+      var timeEvents = new CountDownLatch(8);
+      var settings = ParticipantSettings.createDefault().withEvents();
+      try (var _ =
+          ParticipantClient.start(feedCredentials, settings, _ -> timeEvents.countDown())) {
+        timeEvents.await();
+      } finally {
+        thread.interrupt();
+        thread.join();
+      }
+
+      try (var client = GatewayClient.connect(gateway.asPublisher(), new IgnoredOutcomes())) {
+        assertEquals(1, client.getNextGatewaySequence());
+      }
+    }
+  }
+
+  private static Credentials addEngineFirm(LocalCluster cluster) throws IOException {
+    cluster.awaitReady(LocalCluster.START_TIMEOUT);
+    var roles = Set.of(FirmRole.PUBLISHER, FirmRole.PARTICIPANT);
+    return cluster
+        .addFirms(List.of(new FirmSpec("engine", roles, 1, Firm.NO_RATE_LIMIT)))
+        .getFirst();
+  }
+
+  private static final class IgnoredOutcomes implements GatewayListener {
+    @Override
+    public void onAcknowledged(long gatewaySequence, long sequence, long boundNs) {}
+
+    @Override
+    public void onRefused(long gatewaySequence, RefusalReason reason) {}
   }
 
   /** Runs an engine that closes {@code products}, and returns the topics of the first results. */
