@@ -6,7 +6,7 @@ Found by an independent model tester of the clients, on real processes without a
 
 **Cause.** Only `LocateReply` stated the end of the initial backlog, and a position needs no `Locate`.
 
-**Fix.** `LogonReply` has that end as a trailing field. A `Locate` of the live end would have made a replay wait for a leader, and a comparison of release times would have needed one further batch.
-A relay of 0.4.0 does not state it.
+**Fix.** `LogonReply` has that end as a trailing field. A `Locate` of the live end would have made a replay wait for a leader.
+A relay of 0.4.0 does not state it. That end is too low on [a relay that is cut off](trailing-relay-is-live.md).
 
 **Test.** `SnapshotStartTest.resumedFeedIsLiveOnlyWithEveryBatchThatWasReleasedAtStart` failed first.

@@ -30,6 +30,9 @@ final class FeedHistory {
   /** The first batch after the saved position, or 0 without one. */
   private final long resumedBatchNumber;
 
+  /** False until a relay shows that it lacks no batch from before the start at that position. */
+  private boolean isResumedEndConfirmed;
+
   /** Whether the relay has stated that the next batch has a record before the start. */
   private boolean hasEarlierRecord;
 
@@ -49,6 +52,7 @@ final class FeedHistory {
     nextSequence = startSequence;
     FeedPosition position = settings.startPosition();
     resumedBatchNumber = position == null ? 0 : position.nextBatchNumber();
+    isResumedEndConfirmed = position == null;
     if (position != null) {
       hasPredecessor = true;
       nextBatchNumber = position.nextBatchNumber();
@@ -105,7 +109,13 @@ final class FeedHistory {
     // A start that equals nextSequence is no backlog, since an empty topic starts at the live end.
     return (nextBatchNumber < locatedEndBatchNumber
             && (epoch == locatedEpoch || nextBatchNumber == resumedBatchNumber))
-        || streams.hasStartAfter(nextSequence);
+        || streams.hasStartAfter(nextSequence)
+        || !isResumedEndConfirmed;
+  }
+
+  /** The relay has a batch or a heartbeat of the leader from after the logon. */
+  void confirmEnd() {
+    isResumedEndConfirmed = true;
   }
 
   /** Returns the error for a position beyond the end of the log, or null if a retry may succeed. */

@@ -40,6 +40,7 @@ final class RelayClock {
   private long echoTransitNs;
   private boolean hasFreshEcho;
   private long maxLagNs;
+  private long minRelayTimeNs = Long.MAX_VALUE;
 
   /** The minimum width of {@link #marketTime}, which a backlog does not increase. */
   private long minRoundTripNs = Long.MAX_VALUE;
@@ -55,6 +56,7 @@ final class RelayClock {
     if (time.sendTimeNs() == 0) {
       return;
     }
+    minRelayTimeNs = Math.min(minRelayTimeNs, time.sendTimeNs());
     // Echo the message with the shortest transit since the last probe, which queued least.
     long transitNs = receiveTimeNs - time.sendTimeNs();
     if (!hasFreshEcho || transitNs - echoTransitNs < 0) {
@@ -97,6 +99,11 @@ final class RelayClock {
   /** Returns whether the timers have not run for a whole interval, as under a slow listener. */
   boolean isProgressOverdue(long nowNs) {
     return nowNs - nextProgressTimeNs > PROGRESS_INTERVAL_NS;
+  }
+
+  /** Returns whether {@code marketTimeNs} is known to follow the start of this session. */
+  boolean followsFirstRelayTime(long marketTimeNs) {
+    return marketTimeNs >= minRelayTimeNs;
   }
 
   boolean isPathMeasured() {

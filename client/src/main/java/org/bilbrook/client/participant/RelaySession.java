@@ -258,6 +258,9 @@ final class RelaySession {
       if (streamBatchNumber != 0
           && streamBatchNumber == history.getNextBatchNumber()
           && !(isCandidate && isReplaying)) {
+        if (!isReplaying) {
+          history.confirmEnd();
+        }
         context.observer().onStreaming(this, isReplaying, lagNs);
       }
     }
@@ -304,6 +307,9 @@ final class RelaySession {
     if (error != null) {
       context.observer().onError(error);
       return;
+    }
+    if (!key.isReplayed && relayClock.followsFirstRelayTime(key.releaseTimeNs)) {
+      history.confirmEnd();
     }
     history.advancePast(batch, key.hash, epoch, delivery);
     delivery.setView(key.results.getRecords(), isResultsOnly);

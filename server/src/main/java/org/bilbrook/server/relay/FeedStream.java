@@ -257,7 +257,10 @@ final class FeedStream {
     if (startBatchNumber > 0 && startSequence == 0) {
       startSequence = findFirstSequence(startBatchNumber, nowNs);
     }
-    if (startBatchNumber > 0 && startSequence > 0) {
+    // A relay that is cut off does not know the end, until no earlier batch can be sent as live.
+    boolean isEndKnown =
+        isFromLiveEnd || hasHeardFromLeader() || nowNs - logonTimeNs > FeedWriter.MAX_LIVE_LAG_NS;
+    if (startBatchNumber > 0 && startSequence > 0 && isEndKnown) {
       sendLocateReply(startBatchNumber, startSequence, ResultList.NO_RECORDS);
     }
   }

@@ -72,7 +72,38 @@ class SnapshotStartTest {
     Reader resumed = readFeed(SETTINGS.withStartPosition(position));
 
     assertEquals(List.of(BATCH_COUNT - readBatchCount), resumed.batchCountsAtLiveState);
-    assertEquals(List.of(BATCH_COUNT - readBatchCount), resumed.batchCountsAtLiveEnd);
+    assertEquals(List.of(), resumed.batchCountsAtLiveEnd);
+  }
+
+  @Test
+  void resumedFeedIsAtLiveEndWithBatchThatIsReleasedAfterItsStart() {
+    FeedPosition position = readFeed(SETTINGS.withStartAtLatestSnapshot()).positions.getFirst();
+    var reader = new Reader();
+    startReader(SETTINGS.withStartPosition(position), reader);
+    tree.simulation.runFor(SECOND_NS / 50);
+
+    tree.runBatches(1);
+    tree.simulation.runFor(SECOND_NS / 50);
+
+    assertEquals(List.of(BATCH_COUNT), reader.batchCountsAtLiveEnd);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isNotLiveOnRelayThatHasJustLostItsLeader(boolean isResumed) {
+    FeedPosition position =
+        readFeed(SETTINGS.withStartAtLatestSnapshot(), SECOND_NS / 10).positions.getFirst();
+    tree.simulation.partitionHosts("replica-1", "relay-1");
+    tree.runBatches(5);
+
+    Reader reader =
+        readFeed(
+            isResumed ? SETTINGS.withStartPosition(position) : SETTINGS.withStartSequence(1),
+            SECOND_NS / 2);
+
+    assertEquals(BATCH_COUNT - (isResumed ? 1 : 0), reader.positions.size());
+    assertEquals(List.of(), reader.batchCountsAtLiveState);
+    assertEquals(List.of(), reader.batchCountsAtLiveEnd);
   }
 
   @Test
@@ -146,13 +177,18 @@ class SnapshotStartTest {
 
   private Reader readFeed(ParticipantSettings settings, long durationNs) {
     var reader = new Reader();
+    SimulatedNetwork network = startReader(settings, reader);
+    tree.simulation.runFor(durationNs);
+    network.close();
+    return reader;
+  }
+
+  private SimulatedNetwork startReader(ParticipantSettings settings, Reader reader) {
     SimulatedNetwork network = tree.simulation.createAnonymousNetwork("reader");
     var client =
         new ParticipantClient(tree.addFirm(), settings, network, new BatchDecryptor(), reader);
     network.addAgent(client);
-    tree.simulation.runFor(durationNs);
-    network.close();
-    return reader;
+    return network;
   }
 
   private static final class Reader implements FeedListener {
