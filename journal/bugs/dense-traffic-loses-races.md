@@ -49,9 +49,12 @@ The rules were chosen on these seeds.
 
 **Cost.** In the first seconds of a session with over 10 µs of jitter, the host's clocks show only a faster drift. Transits still measure it.
 
-**What remains.** With these fixes, four runs on real processes at a load average of 170 ended with errors of 3 to 14 µs, and two won nearly every tie. Their recorded probes showed a fourth cause.
-With few probes, one noisy reading moves the tracked offset by over 20 µs, which counts as a step and is corrected in full. Requiring an unsignalled step to exceed a deviation of the jitter is left to try.
+**A fourth cause.** With these fixes, four runs on real processes at a load average of 170 ended with errors of 3 to 14 µs, and two won nearly every tie. Their recorded probes showed false steps:
+with few probes, one noisy reading moves the tracked offset by over 20 µs, and a step is corrected in full. An unsignalled step must now also exceed one deviation of the jitter; a smaller change counts as slew.
+In 240 simulated markets with a probe every 4 or 16 ms and queues of 1 or 5 ms, those with a false step fell from 217 to 3, and those with an error over 6 µs from 129 to 33.
+In four further runs on real processes, at a load average of 80, the clock won 11 to 21% from 3 s after its jitter had ended. One of them had 58% from 1 to 2 s.
 
+**What remains.** The largest error in those markets is still 214 µs, against 245 before, and was not traced.
 With dense probes, up to 6 µs remain: the baseline keeps an error of the noisy readings. The slew cancels it in full, but the leader corrects only a part of a small baseline.
 Moving that slew into the baseline once the jitter ends made it worse, with 3 and 30 markets, probably because the leader's estimate follows the baseline late.
 

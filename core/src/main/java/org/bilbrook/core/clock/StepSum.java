@@ -2,7 +2,8 @@ package org.bilbrook.core.clock;
 
 /**
  * The sum of a clock's steps in one session. The tracked offset of the first readings moves with
- * their jitter, so its unsignalled changes count only while their sum exceeds that jitter.
+ * their jitter, so its unsignalled changes count only while their sum exceeds that jitter. With few
+ * probes, a later reading also moves it, so such a change must exceed the jitter's deviation.
  */
 final class StepSum {
   /** After this many probes, the jitter's scale and the tracked offset have converged. */
@@ -26,7 +27,7 @@ final class StepSum {
     boolean isEarly = probeCount <= EARLY_PROBE_COUNT;
     if (isEarly && !isSignalled) {
       earlySumNs += stepNs;
-    } else {
+    } else if (isSignalled || Math.abs(stepNs) > jitterExtentNs / JitterModel.EXTENT_SCORE) {
       certainSumNs += stepNs;
     }
     if (isEarly) {

@@ -1,6 +1,7 @@
 package org.bilbrook.core.clock;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
@@ -11,25 +12,33 @@ class JitterEndTest {
 
   @Test
   void endedJitterLeavesNoLargeCorrection() {
-    assertCorrectionsAfterJitter(500, 1_000, 10, 6);
+    assertEquals(0, countMiscorrectedMarkets(500, 1_000, 10, 6));
+  }
+
+  /** With few probes, one reading moves the offset by 20 us, which no queued transit cancels. */
+  @Test
+  void jitterOfSparseProbesRarelyLeavesLargeCorrection() {
+    int marketCount = countMiscorrectedMarkets(500, 4_000, 5_000, 6);
+
+    assertTrue(marketCount <= SEED_COUNT / 4, "marketCount " + marketCount);
   }
 
   /** A lead of 4 us wins about half of the six-way ties among such clocks. */
   @Test
   @ExpectedFailure("journal/bugs/dense-traffic-loses-races.md")
   void endedJitterLeavesNoLead() {
-    assertCorrectionsAfterJitter(125, 1_000, 10, 4);
+    assertEquals(0, countMiscorrectedMarkets(125, 1_000, 10, 4));
   }
 
-  /** With few probes, one reading moves the offset by a step, which no queued transit cancels. */
   @Test
   @ExpectedFailure("journal/bugs/dense-traffic-loses-races.md")
   void endedJitterOfSparseProbesLeavesNoLargeCorrection() {
-    assertCorrectionsAfterJitter(500, 16_000, 1_000, 6);
+    assertEquals(0, countMiscorrectedMarkets(500, 16_000, 1_000, 6));
   }
 
-  private static void assertCorrectionsAfterJitter(
+  private static int countMiscorrectedMarkets(
       double jitterUs, double frameIntervalUs, double queueingUs, double toleranceUs) {
+    int marketCount = 0;
     for (int seed = 1; seed <= SEED_COUNT; seed++) {
       var market = new SimulatedMarket(seed, 1);
       for (int index = 0; index < 6; index++) {
@@ -45,8 +54,8 @@ class JitterEndTest {
       market.runFor(4.5);
       gateway.clearStatistics();
       market.runFor(3);
-
-      assertEquals(0, gateway.getCorrectionErrorUs(), toleranceUs, "seed " + seed);
+      marketCount += gateway.getCorrectionErrorUs() > toleranceUs ? 1 : 0;
     }
+    return marketCount;
   }
 }
