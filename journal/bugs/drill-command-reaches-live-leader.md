@@ -27,6 +27,10 @@ Now a command uses a node's view or leadership only if the file is recognized. E
 Both now first ask every replica for its health, and report one that fails the rules above as unreachable, with the reason (`AdminClient.callMembers`). The search's own answers did not suffice, since it ends at the drill's leader, before a live follower answers.
 That costs one more round trip. `status` still shows a live ingress or relay whose address the drill's file has; it only reads them.
 
+**Fourth fix.** A fourth model tester ran the drill beside live replicas of 0.4.0, and its `halt` halted them in 4 of 4 configurations. Their health has no view, so the rules above were skipped.
+The command now takes the view from their status before it applies the rules. It then waits for every replica's answer or timeout. Such a replica does not state its own file, so a file in which most addresses are outdated is refused.
+A drill's `log recover` still reads a live replica whose address it has, and advises moving its log aside.
+
 **Limit.** A drill on the former hosts whose replicas are all stopped can have exactly the file of a live node. Its commands then reach the live cluster, as those with that node's file must.
 
-**Tests.** In `LeaderSearchTest`: `ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses`, `ignoresLiveLeaderIfNoReplicaOfDrillReportsItsHealth`, `ignoresViewOfLiveFollowerIfNoReplicaOfDrillReportsItsHealth`, `findsLeaderWhoseOwnFileHasFormerAddressesOfOthers`, `scrubOfDrillSkipsLiveReplica` and `scrubOfStoppedDrillSkipsLiveLeader`.
+**Tests.** In `LeaderSearchTest`: `ignoresLeaderIfFileHasAnotherEpochAtOtherAddresses`, `ignoresLiveLeaderIfNoReplicaOfDrillReportsItsHealth`, `ignoresLiveLeaderOfRelease040`, `ignoresViewOfLiveFollowerIfNoReplicaOfDrillReportsItsHealth`, `findsLeaderWhoseOwnFileHasFormerAddressesOfOthers`, `scrubOfDrillSkipsLiveReplica` and `scrubOfStoppedDrillSkipsLiveLeader`.

@@ -2,6 +2,7 @@ package org.bilbrook.server.node.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,24 +75,22 @@ final class ClusterResolver {
           callNodes(
               replicas,
               replyTimeout,
-              it -> isLeader(it) && listDisputedReplicas(it, replicas).isEmpty());
+              it -> isLeader(it) && hasView(it) && listDisputedReplicas(it, replicas).isEmpty());
       excludeEpochs(replies);
       for (var entry : replies.entrySet()) {
         JsonNode health = entry.getValue().result();
         if (health != null && isLeader(health) && isRecognized(health)) {
-          adoptView(
-              Objects.requireNonNullElse(fetchView(entry.getKey(), health, replyTimeout), view));
+          adoptView(Objects.requireNonNullElse(findView(health), view));
           return new Resolution(view, entry.getKey(), reasons);
         }
         reasons.put(entry.getKey().name(), describeReply(entry.getValue()));
       }
-      addViews(views, replies, replyTimeout);
+      addViews(views, replies);
       if (views.stream().allMatch(it -> it.version() == 0)) {
         // Every replica of the file may have been replaced.
         List<NodeConfig> others =
             cluster.getNodes().stream().filter(it -> it.role() != NodeRole.REPLICA).toList();
-        addViews(
-            views, callNodes(others, replyTimeout, ClusterResolver::hasTopology), replyTimeout);
+        addViews(views, callNodes(others, replyTimeout, ClusterResolver::hasTopology));
       }
       if (!views.isEmpty()) {
         adoptView(selectView(views));
@@ -125,6 +124,7 @@ final class ClusterResolver {
       List<NodeConfig> nodes, Duration timeout, Predicate<JsonNode> isSufficient)
       throws IOException {
     var replies = client.callUntil(nodes, NodeHealth.COMMAND, ARGUMENTS, timeout, isSufficient);
+    addViewsFromStatus(replies, timeout);
     replies.forEach(
         (node, reply) -> {
           JsonNode health = reply.result();
@@ -257,20 +257,40 @@ final class ClusterResolver {
     cluster = newView.applyTo(file);
   }
 
-  /** Returns null for an ingress or a relay of 0.4.0. Its replicas have a view in their status. */
-  private @Nullable MemberView fetchView(NodeConfig node, JsonNode health, Duration timeout)
+  /** A replica of 0.4.0 has its view only in its status, and its other nodes have none. */
+  private void addViewsFromStatus(Map<NodeConfig, Reply> replies, Duration timeout)
       throws IOException {
-    if (health.has(NodeHealth.MEMBERS_KEY)) {
-      return parseView(health.get(NodeHealth.MEMBERS_KEY));
+    Map<NodeConfig, ObjectNode> healthByReplica = new HashMap<>();
+    replies.forEach(
+        (node, reply) -> {
+          if (node.role() == NodeRole.REPLICA
+              && reply.result() instanceof ObjectNode health
+              && !hasView(health)) {
+            healthByReplica.put(node, health);
+          }
+        });
+    if (healthByReplica.isEmpty()) {
+      return;
     }
-    Reply reply =
-        client.callNodes(List.of(node), NodeHealth.STATUS_COMMAND, Map.of(), timeout).get(node);
-    JsonNode status = Objects.requireNonNull(reply).result();
-    if (status == null || !status.has(TopologyService.STATUS_SECTION)) {
-      return null;
-    }
-    return MemberView.fromTopology(
-        getEpoch(health), parseView(status.get(TopologyService.STATUS_SECTION)).toTopology());
+    List<NodeConfig> replicas = List.copyOf(healthByReplica.keySet());
+    var statusReplies = client.callNodes(replicas, NodeHealth.STATUS_COMMAND, Map.of(), timeout);
+    healthByReplica.forEach(
+        (replica, health) -> {
+          JsonNode status = Objects.requireNonNull(statusReplies.get(replica)).result();
+          if (status != null && status.has(TopologyService.STATUS_SECTION)) {
+            Topology topology = parseView(status.get(TopologyService.STATUS_SECTION)).toTopology();
+            MemberView replicaView = MemberView.fromTopology(getEpoch(health), topology);
+            health.set(NodeHealth.MEMBERS_KEY, AdminJson.MAPPER.valueToTree(replicaView));
+          }
+        });
+  }
+
+  private static @Nullable MemberView findView(JsonNode health) {
+    return hasView(health) ? parseView(health.get(NodeHealth.MEMBERS_KEY)) : null;
+  }
+
+  private static boolean hasView(JsonNode health) {
+    return health.has(NodeHealth.MEMBERS_KEY);
   }
 
   /** Epochs have no order, but a new one needs a majority. */
@@ -284,14 +304,11 @@ final class ClusterResolver {
             .thenComparingLong(MemberView::version));
   }
 
-  private void addViews(List<MemberView> views, Map<NodeConfig, Reply> replies, Duration timeout)
-      throws IOException {
-    for (var entry : replies.entrySet()) {
-      JsonNode health = entry.getValue().result();
+  private void addViews(List<MemberView> views, Map<NodeConfig, Reply> replies) {
+    for (Reply reply : replies.values()) {
+      JsonNode health = reply.result();
       MemberView nodeView =
-          health != null && isSameHistory(health) && isRecognized(health)
-              ? fetchView(entry.getKey(), health, timeout)
-              : null;
+          health != null && isSameHistory(health) && isRecognized(health) ? findView(health) : null;
       if (nodeView != null) {
         views.add(nodeView);
       }

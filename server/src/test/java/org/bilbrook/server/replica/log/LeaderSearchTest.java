@@ -21,6 +21,7 @@ import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.topology.Location;
+import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.node.topology.Topology;
 import org.junit.jupiter.api.AfterEach;
@@ -37,14 +38,17 @@ class LeaderSearchTest {
 
   private ScriptedReplicas replicas;
   private AdminClient client;
+  private volatile Topology statusTopology;
 
   @BeforeEach
   void startReplicas(@TempDir Path directory) throws IOException {
     replicas = new ScriptedReplicas(directory);
     ClusterConfig file = replicas.client.getFile();
     Topology topology = Topology.fromCluster(file).withVersion(1);
+    statusTopology = topology;
     replicas.addCommand(
-        NodeHealth.STATUS_COMMAND, (_, _) -> Map.of(TopologyService.STATUS_SECTION, topology));
+        NodeHealth.STATUS_COMMAND,
+        (_, _) -> Map.of(TopologyService.STATUS_SECTION, statusTopology));
     client = AdminClient.open(topology.removeMembers(Set.of(replicas.leaderName)).applyTo(file));
   }
 
@@ -84,6 +88,16 @@ class LeaderSearchTest {
   @Test
   void ignoresLiveLeaderIfNoReplicaOfDrillReportsItsHealth() throws IOException {
     configureDrill(2, 0, -1);
+    stopReplicasExcept(replicas.leaderName);
+
+    assertNull(replicas.client.resolveMembers(Duration.ofSeconds(60)).leader());
+  }
+
+  /** A replica of 0.4.0 has its view only in its status. */
+  @Test
+  void ignoresLiveLeaderOfRelease040() throws IOException {
+    statusTopology = statusTopology.updateMembers(this::moveFollower);
+    replicas.leaderEpoch = 2;
     stopReplicasExcept(replicas.leaderName);
 
     assertNull(replicas.client.resolveMembers(Duration.ofSeconds(60)).leader());
@@ -192,14 +206,15 @@ class LeaderSearchTest {
         };
   }
 
+  private Member moveFollower(Member member) {
+    return member.name().equals(replicas.leaderName)
+        ? member
+        : member.withLocation(new Location("original.invalid", 1000, "a", 1));
+  }
+
   private void configureDrill(long leaderEpoch, long topologyVersion, long historyId) {
     Topology listed = Topology.fromCluster(replicas.client.getFile()).withVersion(1);
-    Topology original =
-        listed.updateMembers(
-            it ->
-                it.name().equals(replicas.leaderName)
-                    ? it
-                    : it.withLocation(new Location("original.invalid", 1000, "a", 1)));
+    Topology original = listed.updateMembers(this::moveFollower);
     replicas.viewSource =
         name ->
             name.equals(replicas.leaderName)
