@@ -1,7 +1,7 @@
 # A lost message between the leader and a worker ended a live session, or stopped the market
 
 The first case was found by an independent model tester, in virtual time. We found the others by following every message about a session through a reset of its link and a failover.
-None has been seen on real processes.
+Another model tester then saw the stopped market on real processes, for 12 to 13 s in 2 of 14 rounds, and in none of 16 after the fix.
 
 | Lost message | Symptom | Cause | Fix |
 |---|---|---|---|
