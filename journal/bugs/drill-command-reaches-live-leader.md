@@ -29,7 +29,7 @@ That costs one more round trip. `status` still shows a live ingress or relay who
 
 **Fourth fix.** A fourth model tester ran the drill beside live replicas of 0.4.0, and its `halt` halted them in 4 of 4 configurations. Their health has no view, so the rules above were skipped.
 The command now takes the view from their status before it applies the rules. It then waits for every replica's answer or timeout. Such a replica does not state its own file, so a file in which most addresses are outdated is refused.
-A drill's `log recover` still reads a live replica whose address it has, and advises moving its log aside.
+A drill's `log recover` [still reads a live replica](drill-recovery-reads-live-replica.md).
 
 **Limit.** A drill on the former hosts whose replicas are all stopped can have exactly the file of a live node. Its commands then reach the live cluster, as those with that node's file must.
 

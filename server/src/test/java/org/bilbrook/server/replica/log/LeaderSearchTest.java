@@ -24,6 +24,7 @@ import org.bilbrook.server.node.topology.Location;
 import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.node.topology.Topology;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,24 @@ class LeaderSearchTest {
     assertThrows(IOException.class, new LogOperations(replicas.client)::startScrub);
 
     assertFalse(scrubbedNames.contains(replicas.leaderName));
+  }
+
+  /** These statuses decide what {@code log recover} advises. */
+  @Test
+  @ExpectedFailure("journal/bugs/drill-recovery-reads-live-replica.md")
+  void recoveryOfDrillIgnoresLiveReplica() throws IOException {
+    configureDrill(2, 0, -1);
+    Set<String> askedNames = ConcurrentHashMap.newKeySet();
+    replicas.addCommand(
+        LogNodeService.STATUS_COMMAND,
+        (name, _) -> {
+          askedNames.add(name);
+          throw new IllegalStateException(name + " has no log");
+        });
+
+    assertEquals(Map.of(), new LogOperations(replicas.client).collectStatus());
+
+    assertEquals(Set.of("replica-2", "replica-3"), askedNames);
   }
 
   /** It has missed a forced recovery, so the operator must see its status. */
