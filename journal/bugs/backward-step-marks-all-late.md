@@ -7,6 +7,6 @@ Found by an independent model tester of the core, on real processes.
 **Cause.** `MarketTimeBracket` ignores a probe below its lower bound, which is right for an old echo after a forward step. That bound decays at 12.5%, so a backward step lasted eight times its length.
 
 **Fix.** The bracket starts anew once the probes of 5 s have all contradicted it. Following the first one would have left deliveries unmarked if only the relay's host had been paused.
-The Python client keeps only recent probes.
+The Python client [followed the first one](paused-relay-hides-lateness.md), and now has the same rule.
 
 **Test.** `MarketTimeBracketTest.followsLastingBackwardStepOfMarketTime` failed first.

@@ -46,6 +46,8 @@ _MAX_STALLED_HEARTBEAT_COUNT = 20
 _CLOCK_SAMPLE_COUNT = 8
 _DRIFT_DIVISOR = 2000  # 500 ppm
 _SLEW_DIVISOR = 8  # Covers a time daemon's slew of up to 10%.
+# For this long, a backward step may be that of a relay that has not noticed a pause of its host.
+_BACKWARD_STEP_TIMEOUT_NS = 5 * 10**9
 
 
 class WorkerFullError(ConnectionError):
@@ -143,6 +145,8 @@ class RelaySession:
         self._relay_time_ns = (0, 0)
         # The same times for the latest message.
         self._last_relay_time_ns = (0, 0)
+        # The last one that no backward step precedes, or whose step has outlasted its timeout.
+        self._floor_time_ns = (0, 0)
 
     def accept_logon(self, control: Connection, host: str, reply: Message) -> None:
         ticket, secret, self.epoch, self._spread_target_ns, data_port, self.is_results_only = (
@@ -238,7 +242,8 @@ class RelaySession:
         """Returns whether a delivery at this moment may be outside the spread target."""
         if key.flags & _FLAG_LATE or not self._probe_arrivals_ns:
             return True
-        lag_ns = self._compute_latest_market_time_ns() - key.release_time_ns
+        floor_ns = self._compute_floor_ns(read_raw_clock_ns())
+        lag_ns = max(self._compute_latest_market_time_ns(), floor_ns) - key.release_time_ns
         return bool(key.max_lead_ns + lag_ns > self._spread_target_ns)
 
     def _send_request(self, template_id: int, block: bytes) -> None:
@@ -247,6 +252,14 @@ class RelaySession:
 
     def _compute_earliest_market_time_ns(self, now_ns: int) -> int:
         return _compute_lower_bound_ns(*self._relay_time_ns, now_ns)
+
+    def _compute_floor_ns(self, now_ns: int) -> int:
+        """Returns a lower bound on market time that allows for any slew."""
+        send_time_ns, arrival_time_ns = self._floor_time_ns
+        elapsed_ns = now_ns - arrival_time_ns
+        if not send_time_ns or elapsed_ns > _BACKWARD_STEP_TIMEOUT_NS:
+            return 0
+        return send_time_ns + elapsed_ns - elapsed_ns // _SLEW_DIVISOR
 
     def _compute_latest_market_time_ns(self) -> int:
         now_ns = read_raw_clock_ns()
@@ -292,6 +305,8 @@ class RelaySession:
             or send_time_ns > self._compute_earliest_market_time_ns(now_ns)
         ):
             self._relay_time_ns = send_time_ns, now_ns
+        if send_time_ns > self._compute_floor_ns(now_ns):
+            self._floor_time_ns = send_time_ns, now_ns
         self._last_relay_time_ns = send_time_ns, now_ns
         self._discard_refuted_probes(now_ns)
 

@@ -56,3 +56,21 @@ def test_allows_for_slew_without_raw_clock(
     session._probe_arrivals_ns.append((0, key.release_time_ns - 33_000_000))
 
     assert session.is_late(key) != has_raw_clock
+
+
+def test_follows_backward_step_only_if_it_lasts(monkeypatch: pytest.MonkeyPatch) -> None:
+    """At 1 s the relay's time steps back by 10 s, as after a suspension of its host."""
+    now_ns = 0
+    monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: now_ns)
+    key = replace(read_key_vector(), flags=0, max_lead_ns=0)
+    session = relay_session.RelaySession()
+    session._spread_target_ns = 2_000_000
+    late_marks = []
+    for second in range(9):
+        now_ns = second * 10**9
+        relay_time_ns = 10**18 + now_ns - (10**10 if second else 0)
+        session._probe_arrivals_ns.append((now_ns, relay_time_ns))
+        session._record_relay_time(relay_time_ns)
+        late_marks.append(session.is_late(replace(key, release_time_ns=relay_time_ns)))
+
+    assert late_marks == [False] + [True] * 5 + [False] * 3

@@ -19,7 +19,7 @@ final class MarketTimeBracket {
   /** How long a slew is assumed to continue after the last evidence of it. */
   private static final long SLEW_TIMEOUT_NS = 1_000_000_000;
 
-  /** Exceeds the time for which a relay states its time without another host's confirmation. */
+  /** For this long, a step may be that of a relay that has not noticed a pause of its host. */
   private static final long BACKWARD_STEP_TIMEOUT_NS = 5_000_000_000L;
 
   private final OffsetInterval driftInterval = new OffsetInterval(DRIFT_SHIFT);

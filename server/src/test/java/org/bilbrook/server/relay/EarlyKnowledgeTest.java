@@ -161,6 +161,24 @@ class EarlyKnowledgeTest {
     assertTrue(leadNs <= tree.settings.spreadTargetNs() / 4, "leadNs " + leadNs);
   }
 
+  /** No time probe shows the relay that its host was suspended. */
+  @Test
+  @ExpectedFailure("journal/bugs/paused-relay-hides-lateness.md")
+  void deliveriesOfRelayWithSlowClockAreMarkedLate() {
+    long offsetNs = tree.getMarketTimeNs() - tree.simulation.getTimeNs();
+    tree.clocksByNode.put(
+        "relay-1",
+        new SwitchableMarketClock(tree.simulation.getClock(), offsetNs - 20 * MILLISECOND_NS));
+    tree.killNode("relay-1");
+    tree.startRelay("relay-1");
+    tree.runBatches(100);
+    tree.addLiveParticipants(4);
+
+    tree.runBatches(400);
+
+    tree.assertPromisesHold();
+  }
+
   /** A limit in principle: no clock on the batch's path contradicts the jump. */
   @ParameterizedTest
   @ValueSource(longs = {500_000, 1_000_000, 50_000_000})
