@@ -148,7 +148,8 @@ final class ClusterResolver {
    */
   private boolean recognizesFile(NodeConfig node, JsonNode health, Map<NodeConfig, Reply> replies) {
     if (!hasTopology(health)) {
-      return true;
+      // An ingress or a relay of 0.4.0 states no topology, so it cannot vouch for its epoch.
+      return node.role() == NodeRole.REPLICA;
     }
     MemberView nodeView = parseView(health.get(NodeHealth.MEMBERS_KEY));
     List<NodeConfig> members = nodeView.toTopology().applyTo(file).getNodes();

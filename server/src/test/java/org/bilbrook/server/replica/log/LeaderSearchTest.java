@@ -20,6 +20,7 @@ import org.bilbrook.server.node.TopologyService;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.ClusterConfig;
+import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.topology.Location;
 import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.MemberView;
@@ -102,6 +103,32 @@ class LeaderSearchTest {
     stopReplicasExcept(replicas.leaderName);
 
     assertNull(replicas.client.resolveMembers(Duration.ofSeconds(60)).leader());
+  }
+
+  @Test
+  void liveIngressOfRelease040DoesNotMakeLiveLeaderRecognized(@TempDir Path directory)
+      throws IOException {
+    try (var live = new ScriptedReplicas(directory, Set.of(NodeRole.REPLICA, NodeRole.INGRESS))) {
+      Topology original =
+          Topology.fromCluster(live.client.getFile())
+              .withVersion(1)
+              .updateMembers(this::moveFollower);
+      live.addCommand(
+          NodeHealth.STATUS_COMMAND, (_, _) -> Map.of(TopologyService.STATUS_SECTION, original));
+      live.historySource =
+          name -> {
+            if (Set.of("replica-2", "replica-3").contains(name)) {
+              throw new IllegalStateException(name + " is unavailable");
+            }
+            return 0L;
+          };
+      Set<String> scrubbedNames = ConcurrentHashMap.newKeySet();
+      live.addCommand(LogNodeService.SCRUB_COMMAND, (name, _) -> scrubbedNames.add(name));
+
+      assertThrows(IOException.class, new LogOperations(live.client)::startScrub);
+
+      assertEquals(Set.of(), scrubbedNames);
+    }
   }
 
   /** A drill's file would lead from a live follower to the live leader. */

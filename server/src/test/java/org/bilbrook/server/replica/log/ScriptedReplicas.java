@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
@@ -47,8 +48,14 @@ final class ScriptedReplicas implements AutoCloseable {
   private final EventLoop loop;
 
   ScriptedReplicas(Path directory) throws IOException {
+    this(directory, Set.of(NodeRole.REPLICA));
+  }
+
+  /** The nodes of other {@code roles} answer as followers do. */
+  ScriptedReplicas(Path directory, Set<NodeRole> roles) throws IOException {
     ClusterConfig cluster = LocalTopology.createDefault().initializeCluster(directory, ports);
-    for (NodeConfig replica : cluster.getNodes(NodeRole.REPLICA)) {
+    for (NodeConfig replica :
+        cluster.getNodes().stream().filter(it -> roles.contains(it.role())).toList()) {
       var dispatcher = new CommandDispatcher(Runnable::run);
       dispatchersByName.put(replica.name(), dispatcher);
       network.listen(
