@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 /** Compares the README's known issues with the expected failures and the journal's open bugs. */
 class KnownIssuesDocumentationTest {
   private static final Path REPOSITORY = Path.of("..");
-  private static final Pattern ANNOTATION = Pattern.compile("@ExpectedFailure\\(\\s*\"([^\"]+)\"");
+  private static final Pattern ANNOTATION =
+      Pattern.compile("@ExpectedFailure\\(\\s*(?:value = )?\"([^\"]+)\"");
   private static final Pattern SECTION = Pattern.compile("(?ms)^## Known issues$(.*?)^## ");
   private static final Pattern ROW =
       Pattern.compile("\\| \\[.+?]\\((journal/[^)#]+)[^|]+\\| [^|]+ \\| ([^|]+) \\|");

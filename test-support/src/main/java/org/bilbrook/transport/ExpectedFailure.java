@@ -23,14 +23,24 @@ public @interface ExpectedFailure {
   /** The path of the bug's journal file, relative to the repository. */
   String value();
 
+  /** In a parameterized class, the display name of the only invocation that fails. */
+  String invocation() default "";
+
   /** Inverts the result of the annotated test. */
   final class Interceptor implements InvocationInterceptor {
     @Override
     public void interceptTestMethod(
         Invocation<Void> invocation,
         ReflectiveInvocationContext<Method> method,
-        ExtensionContext context) {
-      String journalFile = method.getExecutable().getAnnotation(ExpectedFailure.class).value();
+        ExtensionContext context)
+        throws Throwable {
+      ExpectedFailure annotation = method.getExecutable().getAnnotation(ExpectedFailure.class);
+      String parentName = context.getParent().orElseThrow().getDisplayName();
+      if (!annotation.invocation().isEmpty() && !annotation.invocation().equals(parentName)) {
+        invocation.proceed();
+        return;
+      }
+      String journalFile = annotation.value();
       AssertionError failure =
           assertThrows(
               AssertionError.class,
