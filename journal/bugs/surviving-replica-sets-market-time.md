@@ -12,6 +12,8 @@ A replica whose clock must stand still after a forward jump does not start it, a
 
 In the tester's script on real processes, market time then stayed within 0.2 ms of UTC across three jumps of 300 ms and one of 600 s. The replica that was 600 s ahead stayed without market time.
 
-**Cost.** With no other node running, and only two replicas whose hosts' clocks disagree, market time waits for the third.
+**Cost.** If no running node has market time, and only two replicas run, whose hosts' clocks disagree, market time waits for the third. In the default layout, [one jump with a host down causes that](jump-with-host-down-stops-market.md).
+
+**Not fixed.** A replica [with no live peer on another host](only-running-host-sets-market-time.md) does not detect its jump.
 
 **Test.** In `TimeSynchronizerTest`: `jumpOfOnlyRunningReplicaDoesNotMoveMarketTime` and `suspensionOfOnlyRunningReplicaDoesNotMoveMarketTime`.

@@ -830,6 +830,67 @@ class TimeSynchronizerTest {
   }
 
   @Test
+  @ExpectedFailure("journal/bugs/jump-with-host-down-stops-market.md")
+  void jumpOfOneOfTwoRunningHostsDoesNotStopMarketTime() {
+    startThreeHostsAndStepClocks(2, 0, 300);
+
+    assertSynchronizedNearTrueTime(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 300", "1, 300", "0, -300", "1, -300"})
+  void jumpOfOneOfTwoRunningHostsDoesNotMoveMarketTime(int hostIndex, long jumpMs) {
+    startThreeHostsAndStepClocks(2, hostIndex, jumpMs);
+    simulation.runFor(4 * SECOND_NS);
+    nodes.stream().filter(node -> node.network.isClosed()).forEach(Node::start);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/only-running-host-sets-market-time.md")
+  void jumpOfOnlyRunningHostDoesNotMoveMarketTime() {
+    startThreeHostsAndStepClocks(1, 0, 300);
+    simulation.runFor(SECOND_NS);
+    nodes.stream().filter(node -> node.network.isClosed()).forEach(Node::start);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  /** Starts three nodes per host, stops all but the first hosts, and steps both clocks of one. */
+  private void startThreeHostsAndStepClocks(int runningHostCount, int hostIndex, long jumpMs) {
+    IntStream.range(NODE_COUNT, 3 * REPLICA_COUNT).forEach(this::addNode);
+    for (Node node : nodes) {
+      Node replica = nodes.get(node.index % REPLICA_COUNT);
+      node.originNs = replica.originNs;
+      node.rateError = replica.rateError;
+      node.kernelId = replica.kernelId;
+    }
+    startNodes();
+    nodes.stream()
+        .filter(node -> node.index % REPLICA_COUNT >= runningHostCount)
+        .forEach(node -> node.network.close());
+    simulation.runFor(2 * SECOND_NS);
+    for (Node node : nodes) {
+      if (node.index % REPLICA_COUNT == hostIndex) {
+        node.originNs += jumpMs * MILLISECOND_NS;
+        node.hostErrorNs += jumpMs * MILLISECOND_NS;
+      }
+    }
+  }
+
+  /** Runs for 4 s, and checks every node of the first {@code hostCount} hosts. */
+  private void assertSynchronizedNearTrueTime(int hostCount) {
+    simulation.runFor(4 * SECOND_NS);
+    for (Node node : nodes) {
+      if (node.index % REPLICA_COUNT < hostCount) {
+        assertTrue(node.isSynchronized(), "node " + node.index + " is synchronized");
+        assertEquals(0, (double) node.getErrorNs(), 2 * MILLISECOND_NS, "node " + node.index);
+      }
+    }
+  }
+
+  @Test
   void replicasWithDifferentPeersDoNotAllDeferStartToAnother() {
     long[] boundsNs = {400_000, 300_000, 100_000};
     List<PeerView> views = new ArrayList<>();
