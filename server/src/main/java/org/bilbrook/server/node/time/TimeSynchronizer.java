@@ -96,6 +96,8 @@ public final class TimeSynchronizer implements ScheduledAgent {
   /** Whether the last update had no reference, so that the bound includes no link's measurement. */
   private boolean isInHoldover;
 
+  private boolean hasTrackedMostLinks;
+
   /** The last verified monotonic time outside a holdover. */
   private long boundVerifiedTimeNs;
 
@@ -510,6 +512,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
     double[] peerBoundsNs =
         peers.stream().mapToDouble(it -> (double) it.time().medianLinkBoundNs()).toArray();
     medianLinkBoundNs = Math.round(RobustStatistics.computeMedian(boundsNs));
-    return medianLinkBoundNs > 2 * RobustStatistics.computeMedian(peerBoundsNs) + AGREEMENT_NS;
+    hasTrackedMostLinks |= 2 * peers.size() >= mesh.getLinkCount();
+    // The first peers may be starting too, so that their medians include these same slow links.
+    double normalBoundNs = hasTrackedMostLinks ? RobustStatistics.computeMedian(peerBoundsNs) : 0;
+    return medianLinkBoundNs > 2 * normalBoundNs + AGREEMENT_NS;
   }
 }
