@@ -7,7 +7,7 @@ Found by the developers (models) in the simulation, when two unrelated fixes cha
 | Case | Result | Target |
 |---|---|---|
 | Commits take 150 ms, and the load is four times the capacity | 63% of the best goodput. In two half seconds of five, nearly all orders of the heavy senders are refused | 90% |
-| The replicas lose three quarters of their capacity | Outcomes take 2.2 s at first, and still 0.9 s after 2.5 s | 500 ms from 2 s on |
+| The replicas lose three quarters of their capacity | Outcomes take 2.2 s at first, and still 1.4 s after 2 s | 500 ms from 2 s on |
 
 **Cause.** Not traced. Both timelines look like an admitted rate that follows bursts of outcomes, and so alternates between too much and nothing.
 
