@@ -10,4 +10,6 @@ No other node followed it. The simulation takes the latest time of any node that
 **Fix.** Until a node has once tracked half of its open links, it compares its median with 0 instead. Links of over 1 ms are therefore doubtful while they settle.
 Taking the median of the nodes in the simulation's check would have hidden the wrong bound.
 
+By a model tester's reading, a node with at most two open links can still take the first for normal, and one with links of over 1 ms stays doubtful while it tracks under half of them. Neither was run.
+
 **Test.** `SystemSimulationTest.keepsPromisesUnderRandomFaults` failed first, in that seed.
