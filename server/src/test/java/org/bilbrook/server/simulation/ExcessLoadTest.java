@@ -56,8 +56,8 @@ class ExcessLoadTest extends AbstractLoadTest {
     List<OrderLedger.Entry> entries = offerExcessLoad();
     cluster.replicas.forEach(host -> host.log.setWriteLatencyNs(0));
 
-    assertGoodput(entries, 0.9 * bestGoodput);
     assertOnlyHeavySendersRefused(entries);
+    assertGoodput(entries, 0.9 * bestGoodput);
   }
 
   /** Returns the goodput of a load slightly above the replicas' capacity. */
