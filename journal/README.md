@@ -162,5 +162,7 @@ at the time of its decision, and [the manual](../docs/README.md) describes the p
 - [What the fixes of 0.5.0 cost at the peak rate](cost-of-fixes-0.5.0.md)
 - [What the work on speed and overload changed at the peak rate](cost-of-speed-work.md)
 - [What the fixes at the limits cost at the peak rate](cost-of-fixes-at-the-limits.md)
+- [What release 0.5.0 costs against 0.4.0 and the baseline](cost-of-release-0.5.0.md)
+- [The figures of 0.4.0](figures-0.4.0.md)
 - [The figures of 0.1.0](figures-0.1.0.md)
 - [The commands' times in 0.1.0 and 0.2.0](command-figures-0.2.0.md)

@@ -28,6 +28,6 @@ One pass over its sockets then takes 50 to 300 ms, and a handover needs one pass
 **A failed attempt.** A worker lengthened its frame interval two to six times as soon as it invited gateways. In virtual time the outage fell from 179 to 185 ms to 169 to 176 with low costs, and rose by 2 to 7 ms with higher ones.
 On real processes the interval then stayed at 20 ms for a quarter of a second. It was dropped.
 
-**Open.** At the peak rate, [three later runs](../cost-of-fixes-at-the-limits.md) took 403 to 511 ms. The next option is to read standby connections and resending sessions before the others, since the market waits only for those.
+**Open.** At the peak rate, [three later runs](../cost-of-fixes-at-the-limits.md) took 403 to 511 ms, and [four of 0.5.0](../../docs/reference/performance.md#failures) 235 to 546 ms. The next option is to read standby connections and resending sessions before the others, since the market waits only for those.
 
 **Test.** The expected failure `BusyWorkerHandoverTest.endsOutageWithin300MsOnSlowHost` takes 426 ms, on a host that is about twice as slow as that of the passing test.
