@@ -24,4 +24,6 @@ A temporary simulation had 300 gateways on two threads, which stalled at random 
 
 Those three followed their own gateway's watermark. That simulation submitted from outside the thread, without an `OrderSupplier`, which explains it.
 
+On real processes a model tester measured no gain: 105, 124 and 67 late refusals of about 45,000 orders, against 100, 91 and 92 before. Those runs may have missed the trigger.
+
 **Test.** `LingerAfterStallTest.acceptsOrdersThatReachClientsAfterSharedStall` refused 36 and 22 of 60 orders before the fix, after stalls of 5 and 10 ms.
