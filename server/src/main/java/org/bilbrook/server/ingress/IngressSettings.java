@@ -19,7 +19,8 @@ import org.bilbrook.server.node.config.HostSize;
  * @param maxSharedStallNs longest wait when the gateways of many firms are late together
  * @param silenceTimeoutNs silence after which a gateway leaves its ingress, and after which an
  *     ingress that cannot reach the replicas disconnects its gateways. It must be below the
- *     leader's {@code eviction_timeout}. An ingress leaves a replica after twice this
+ *     leader's {@code eviction_timeout}. An ingress leaves a replica after twice this, or later:
+ *     see {@link ReplicaSilenceTimeout}
  * @param maxRetainedBytes memory of a node for orders that are not yet committed, divided among its
  *     workers. The heaviest senders are refused from half of it on
  * @param datagrams whether gateways may send frames as datagrams, which cost less than TLS. Each

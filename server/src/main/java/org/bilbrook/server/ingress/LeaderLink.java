@@ -493,6 +493,7 @@ final class LeaderLink {
     final IngressConfig.Replica config;
     final ReconnectingLink link;
     final EarlyOutcomes earlyOutcomes = new EarlyOutcomes(marketClock);
+    final ReplicaSilenceTimeout silenceTimeout = new ReplicaSilenceTimeout(silenceTimeoutNs);
     long term;
     long leaderEpoch;
     long lastMessageTimeNs;
@@ -513,6 +514,8 @@ final class LeaderLink {
     @Override
     public void onMessage(
         Connection connection, DirectBuffer buffer, int offset, int length, long receiveTimeNs) {
+      silenceTimeout.recordGap(receiveTimeNs - lastMessageTimeNs);
+      link.setIdleTimeoutNs(silenceTimeout.getTimeoutNs());
       lastMessageTimeNs = receiveTimeNs;
 
       int templateId = MessageSchema.SEQUENCER.readTemplateId(buffer, offset, length);

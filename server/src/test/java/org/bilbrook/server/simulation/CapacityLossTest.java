@@ -16,7 +16,6 @@ class CapacityLossTest extends AbstractLoadTest {
 
   /** The replicas can then commit only a part of the normal load. */
   @Test
-  @ExpectedFailure(value = "journal/bugs/overload-control-overshoots.md", invocation = "seed 2")
   void lossOfReplicaCpuIsAnsweredQuickly() {
     run.setReplicaCoreCount(0.04);
     run.runForMs(2000);
