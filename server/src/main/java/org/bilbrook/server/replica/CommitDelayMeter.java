@@ -17,26 +17,42 @@ final class CommitDelayMeter {
   /** Without gaps between commits, this much of the delay can be the distance to the followers. */
   private static final long MAX_STEADY_DELAY_NS = MILLISECONDS.toNanos(150);
 
+  /**
+   * The median moves once for each entry, so many fast commits lower it quickly, and a few slow
+   * ones raise it slowly. It limits the gaps only by this ratio, which discounts a single stall.
+   */
+  private static final int MAX_GAP_TO_MEDIAN_RATIO = 4;
+
   private static final long GAP_TIME_CONSTANT_NS = MILLISECONDS.toNanos(500);
 
   private long lastCommitTimeNs;
+  private long lastPollTimeNs;
 
   /** The mean time for which an entry waited without any commit, weighted by that time. */
   private double meanGapNs;
 
   CommitDelayMeter(long nowNs) {
     lastCommitTimeNs = nowNs;
+    lastPollTimeNs = nowNs;
+  }
+
+  /** Records that the leader has polled the log for commits. */
+  void recordPoll(long nowNs) {
+    lastPollTimeNs = nowNs;
   }
 
   /** Records the commit of an entry that was proposed {@code durationNs} ago. */
   void recordCommit(long durationNs, long nowNs) {
     long gapNs = Math.min(durationNs, nowNs - lastCommitTimeNs);
-    meanGapNs += (gapNs - meanGapNs) * gapNs / (GAP_TIME_CONSTANT_NS + gapNs);
+    // A gap that is mostly one duty cycle is the leader's queue, and no delay of the log.
+    long logGapNs = nowNs - lastPollTimeNs > gapNs / 2 ? 0 : gapNs;
+    meanGapNs += (logGapNs - meanGapNs) * gapNs / (GAP_TIME_CONSTANT_NS + gapNs);
     lastCommitTimeNs = nowNs;
   }
 
   long computeDelayNs(long medianCommitNs) {
-    long maxDelayNs = Math.max(MAX_STEADY_DELAY_NS, (long) (MAX_DELAY_RATIO * meanGapNs));
-    return Math.min(MAX_DELAY_RATIO * medianCommitNs, maxDelayNs);
+    long gapNs = Math.min((long) meanGapNs, MAX_GAP_TO_MEDIAN_RATIO * medianCommitNs);
+    return Math.max(
+        Math.min(MAX_DELAY_RATIO * medianCommitNs, MAX_STEADY_DELAY_NS), MAX_DELAY_RATIO * gapNs);
   }
 }

@@ -272,6 +272,7 @@ final class Leadership {
   /** Runs the periodic duties: eviction, model changes, halts and deferred outcomes. */
   void runTimers(long nowNs, IntPredicate hasConnected, boolean isLogConfirmed) {
     verifiedClock.pollTimeNs();
+    proposals.recordLogPoll(nowNs);
     if (hasCapacity()) {
       sources.recordReadyCycle();
     }

@@ -78,6 +78,11 @@ final class ProposalTracker {
     return commitDelays.computeDelayNs(usualCommitNs);
   }
 
+  /** Records that the leader has polled the log for commits. */
+  void recordLogPoll(long nowNs) {
+    commitDelays.recordPoll(nowNs);
+  }
+
   long getCommitIndex() {
     return commitIndex;
   }

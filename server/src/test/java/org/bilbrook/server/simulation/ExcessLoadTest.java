@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,7 +47,6 @@ class ExcessLoadTest extends AbstractLoadTest {
   }
 
   @Test
-  @ExpectedFailure(value = "journal/bugs/overload-control-overshoots.md", invocation = "seed 0")
   void commitDelayDoesNotLowerAdmittedRate() {
     double bestGoodput = measureBestGoodput();
     cluster.replicas.forEach(host -> host.log.setWriteLatencyNs(150 * MILLISECOND_NS));
