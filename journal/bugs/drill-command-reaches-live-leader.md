@@ -30,7 +30,7 @@ That costs one more round trip. `status` still shows a live ingress or relay who
 **Fourth fix.** A fourth model tester ran the drill beside live replicas of 0.4.0, and its `halt` halted them in 4 of 4 configurations. Their health has no view, so the rules above were skipped.
 The command now takes the view from their status before it applies the rules. It then waits for every replica's answer or timeout. Such a replica does not state its own file, so a file in which most addresses are outdated is refused, and `status` shows its moved replicas as unreachable.
 Beside a paused follower, `halt` took 3.1 s instead of 1.4. Both costs end with the replicas' upgrade. The same tester then reached the live leader through an ingress or a relay of 0.4.0, whose answer no longer counts.
-A drill's `log recover` [still reads a live replica](drill-recovery-reads-live-replica.md).
+A drill's `log recover` needed [another rule](drill-recovery-reads-live-replica.md).
 
 **Limit.** A drill on the former hosts whose replicas are all stopped can have exactly the file of a live node. Its commands then reach the live cluster, as those with that node's file must.
 

@@ -1,11 +1,19 @@
-# Open: a drill's `log recover` advises moving a live replica's log aside
+# A drill's `log recover` advised moving a live replica's log aside
 
-Found by an independent model tester of [the other commands' fix](drill-command-reaches-live-leader.md), on real processes.
+Fixed. Found by an independent model tester of [the other commands' fix](drill-command-reaches-live-leader.md), on real processes.
 
-**Symptom.** The drill's cluster file still has a live replica's address. `log recover` lists that replica, refuses because the epochs differ, and advises moving its log aside.
+**Symptom.** The drill's cluster file still had a live follower's address. `log recover` listed that replica, refused because the epochs differed, and advised moving its log aside. With the live leader's address, it said that the drill needed no recovery.
 
-**Cause.** It asks the file's replicas for their logs without the rules for copies.
+**Cause.** It refused only for a replica that led, and took that one for the leader of the file's cluster.
 
-**Fix.** None was attempted. Those rules would make the replica count as unreachable, and a forced recovery that wrongly overlooks a replica can discard the longest log. That needs tests of every recovery with an outdated file.
+**Fix.** It refuses if any replica has a leader, as the replicas themselves do. If the search for the leader has not accepted one, the error names the replica whose address may be the original's.
 
-**Test.** `LeaderSearchTest.recoveryOfDrillIgnoresLiveReplica`, an expected failure.
+| Option | Verdict |
+|---|---|
+| Count a replica that fails the rules for copies as unreachable, as `log scrub` does | A surviving replica with an outdated file can fail them too, and the recovery would discard the longest log |
+| Refuse for such a replica | That survivor would block the recovery until it had restarted |
+| **Refuse for a replica that has a leader** | No replica of a cluster that needs a recovery has one |
+
+**Limit.** While the live cluster has no leader either, its replica looks like such a survivor, and is listed with the others.
+
+**Test.** `LeaderSearchTest.recoveryOfDrillNamesAddressOfLiveReplica` failed first, in all four cases. It replaces an expected failure that asserted the first option.

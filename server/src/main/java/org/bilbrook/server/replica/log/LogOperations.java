@@ -177,14 +177,19 @@ public final class LogOperations {
 
   /** Returns what {@link #forceRecovery} would keep and what it may lose. */
   public String describeRecovery() throws IOException {
-    List<NodeConfig> replicas =
-        client.resolveMembers(CALL_TIMEOUT).view().listReplicas(client.getFile());
+    AdminClient.Resolution resolution = client.resolveMembers(CALL_TIMEOUT);
+    List<NodeConfig> replicas = resolution.view().listReplicas(client.getFile());
     Map<String, LogStatus> statusByName = collectStatus(replicas);
     var text = new StringBuilder();
     for (NodeConfig replica : replicas) {
       LogStatus status = statusByName.get(replica.name());
-      if (status != null && status.role() == LogStatus.Role.LEADER) {
-        throw new IOException(replica.name() + " is leading, so recovery is not needed");
+      if (status != null && status.leaderName() != null) {
+        // The search for the leader ignores the original of a copy.
+        throw new IOException(
+            resolution.leader() != null
+                ? status.leaderName() + " is leading, so recovery is not needed"
+                : "%1$s has the leader %2$s, but the command found none through the cluster file; if that file describes a copy of that cluster, correct the address of %1$s in it"
+                    .formatted(replica.name(), status.leaderName()));
       }
       text.append(replica.name()).append(": ").append(describeLog(status)).append('\n');
     }

@@ -25,7 +25,6 @@ import org.bilbrook.server.node.topology.Location;
 import org.bilbrook.server.node.topology.Member;
 import org.bilbrook.server.node.topology.MemberView;
 import org.bilbrook.server.node.topology.Topology;
-import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -206,22 +205,33 @@ class LeaderSearchTest {
     assertFalse(scrubbedNames.contains(replicas.leaderName));
   }
 
-  /** These statuses decide what {@code log recover} advises. */
-  @Test
-  @ExpectedFailure("journal/bugs/drill-recovery-reads-live-replica.md")
-  void recoveryOfDrillIgnoresLiveReplica() throws IOException {
+  /** The live replica, replica-1, leads or follows a leader that the drill's file lacks. */
+  @ParameterizedTest
+  @CsvSource({"replica-1, true", "replica-1, false", "replica-2, true", "replica-2, false"})
+  void recoveryOfDrillNamesAddressOfLiveReplica(String liveLeaderName, boolean isDrillRunning) {
     configureDrill(2, 0, -1);
-    Set<String> askedNames = ConcurrentHashMap.newKeySet();
+    if (!isDrillRunning) {
+      stopReplicasExcept("replica-1");
+    }
     replicas.addCommand(
         LogNodeService.STATUS_COMMAND,
         (name, _) -> {
-          askedNames.add(name);
-          throw new IllegalStateException(name + " has no log");
+          if (name.equals("replica-1")) {
+            return ScriptedReplicas.createStatus(name, liveLeaderName, 2, false);
+          }
+          if (!isDrillRunning) {
+            throw new IllegalStateException(name + " is unavailable");
+          }
+          return ScriptedReplicas.createStatus(name, null, 1, false);
         });
 
-    assertEquals(Map.of(), new LogOperations(replicas.client).collectStatus());
+    IOException error =
+        assertThrows(IOException.class, new LogOperations(replicas.client)::describeRecovery);
 
-    assertEquals(Set.of("replica-2", "replica-3"), askedNames);
+    assertEquals(
+        "replica-1 has the leader %s, but the command found none through the cluster file; if that file describes a copy of that cluster, correct the address of replica-1 in it"
+            .formatted(liveLeaderName),
+        error.getMessage());
   }
 
   /** It has missed a forced recovery, so the operator must see its status. */

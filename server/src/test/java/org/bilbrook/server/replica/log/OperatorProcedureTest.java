@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -156,7 +155,7 @@ class OperatorProcedureTest {
         LogNodeService.STATUS_COMMAND,
         (name, _) ->
             name.equals("replica-2")
-                ? createStatus(name, null, 2, awaitsRecovery)
+                ? ScriptedReplicas.createStatus(name, null, 2, awaitsRecovery)
                 : createStatus(name, null));
 
     if (awaitsRecovery) {
@@ -168,31 +167,6 @@ class OperatorProcedureTest {
   }
 
   private static LogStatus createStatus(String name, String leaderName) {
-    return createStatus(name, leaderName, 1, false);
-  }
-
-  private static LogStatus createStatus(
-      String name, String leaderName, long epoch, boolean awaitsRecovery) {
-    LogStatus.Role role = name.equals(leaderName) ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
-    return new LogStatus(
-        role,
-        epoch,
-        1,
-        leaderName,
-        0,
-        1,
-        64,
-        64,
-        64,
-        0,
-        0,
-        awaitsRecovery,
-        true,
-        true,
-        false,
-        0,
-        0,
-        "",
-        List.of());
+    return ScriptedReplicas.createStatus(name, leaderName, 1, false);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
+import org.bilbrook.log.LogStatus;
 import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.AdminJson;
 import org.bilbrook.server.node.admin.CertificateStore;
@@ -83,6 +84,31 @@ final class ScriptedReplicas implements AutoCloseable {
 
   CommandDispatcher getDispatcher(String name) {
     return dispatchersByName.get(name);
+  }
+
+  static LogStatus createStatus(
+      String name, String leaderName, long epoch, boolean awaitsRecovery) {
+    LogStatus.Role role = name.equals(leaderName) ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
+    return new LogStatus(
+        role,
+        epoch,
+        1,
+        leaderName,
+        0,
+        1,
+        64,
+        64,
+        64,
+        0,
+        0,
+        awaitsRecovery,
+        true,
+        true,
+        false,
+        0,
+        0,
+        "",
+        List.of());
   }
 
   @Override
