@@ -74,3 +74,19 @@ read from any file. Each node now has `cpus` in the cluster file. Commit e8c3041
 - Suspending the pinning while the other threads starve stays, for the reasons in [recovery-load.md](recovery-load.md).
 
 The two designs have not been timed against each other in isolation.
+
+## A whole cluster on 16 CPUs
+
+The benchmark pinned from 16 CPUs, a limit that was meant for a host with few nodes. Seven nodes and the load then took 13, most of them idle, and every other thread shared three saturated ones.
+The first guess, other programs on the machine, was wrong: `mpstat` showed those three at 100% beside three idle CPUs.
+
+All runs had 16 CPUs of the 32-core virtual machine, whose other half was busy. The last two loads alternated; the first did not, and its unpinned runs had 15 CPUs.
+
+| Load | Pinned | Not pinned |
+|---|---|---|
+| `every-fault.toml`: longest outage | 7 s in nine of ten runs, because a restarted replica was not back before the next lost its disk | 211 to 249 ms in seven runs |
+| `smoke.toml`: latency p50; p99, ms | 2.9, 2.5, 2.3; 484, 35, 13 | 3.8, 5.2, 5.0; 17, 23, 25 |
+| The same: spread p50, µs | 192, 170, 125 | 464, 1,010, 719 |
+| 400,000 orders a second from 200 gateways: latency p50; p99, ms | 21, 33, 46; 140, 164, over 1% refused | 9.4, 9.7, 6.2; 73, 40, 22 |
+
+The benchmark now pins from 24 CPUs, which leaves at least four shared. That costs a light load its better median and spread. Between 17 and 23 CPUs nothing was measured. `init --host-cpus` is unchanged.

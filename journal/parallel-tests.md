@@ -20,8 +20,7 @@ number of CPUs that they see.
 |---|---|
 | 6 | Busy polling, and the production JVM options |
 | 8 | A large host's timeouts, and warm-up |
-| 16 | Pinned threads |
-| 24 | The demo's load of a million orders a second |
+| 24 | Pinned threads ([at first from 16](cpu-pinning.md#a-whole-cluster-on-16-cpus)), and the demo's load of a million orders a second |
 
 Ports needed no change, because `PortAllocator` locks its blocks across processes.
 
@@ -38,7 +37,7 @@ Ports needed no change, because `PortAllocator` locks its blocks across processe
 One build is shared by several Maven processes, each under `taskset` with its own class pattern. The
 profile `test-part` stops them from rewriting it. `unit` is defined as the complement of the other patterns,
 so every class runs once. The cost is that the clusters of `cli`, `operations` and `tools` do not pin
-their threads. Those of `bench`, `python` and the demo do.
+their threads. Only the demo's does.
 
 ## Result
 

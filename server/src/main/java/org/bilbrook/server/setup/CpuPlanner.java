@@ -14,6 +14,9 @@ public final class CpuPlanner {
   /** Pinning has not been measured on a host with fewer CPUs. */
   private static final int MIN_CPU_COUNT = 16;
 
+  /** With fewer, the unpinned threads of a whole cluster starve; see journal/cpu-pinning.md. */
+  private static final int MIN_LOCAL_CLUSTER_CPU_COUNT = 24;
+
   /** One CPU in this many stays shared, for compilers, collectors and disk threads. */
   private static final int CPUS_PER_SHARED_CPU = 7;
 
@@ -36,6 +39,13 @@ public final class CpuPlanner {
     return cpuCount < MIN_CPU_COUNT
         ? List.of()
         : hostCpus.subList(Math.ceilDiv(cpuCount, CPUS_PER_SHARED_CPU) - 1, cpuCount - 1);
+  }
+
+  /** Like {@link #selectAssignableCpus}, for a host that runs every node and their clients. */
+  public static List<Integer> selectLocalClusterCpus(List<Integer> hostCpus) {
+    return hostCpus.size() < MIN_LOCAL_CLUSTER_CPU_COUNT
+        ? List.of()
+        : selectAssignableCpus(hostCpus);
   }
 
   /** Returns the CPUs that a whole cluster takes on one host, including its tree threads' one. */

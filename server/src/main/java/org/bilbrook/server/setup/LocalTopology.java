@@ -69,7 +69,7 @@ public final class LocalTopology {
    * Pins the nodes' polling threads on a large host, and reserves CPUs for their clients' threads.
    */
   public LocalTopology withPinnedThreads(int reservedCpuCount) {
-    List<Integer> cpus = CpuPlanner.selectAssignableCpus(ThreadPinner.getAllowedCpus());
+    List<Integer> cpus = CpuPlanner.selectLocalClusterCpus(ThreadPinner.getAllowedCpus());
     int nodeCpuCount = Math.max(0, cpus.size() - reservedCpuCount);
     nodeCpus = cpus.subList(0, nodeCpuCount);
     String reservedCpus = CpuLists.formatCpus(cpus.subList(nodeCpuCount, cpus.size()));

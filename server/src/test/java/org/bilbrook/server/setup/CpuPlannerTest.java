@@ -10,6 +10,13 @@ import org.junit.jupiter.api.Test;
 
 class CpuPlannerTest {
   @Test
+  void pinsLocalClusterOnlyIfFourCpusStayShared() {
+    assertEquals(List.of(), CpuPlanner.selectLocalClusterCpus(CpuLists.parseCpus("0-15")));
+    assertEquals(
+        CpuLists.parseCpus("3-22"), CpuPlanner.selectLocalClusterCpus(CpuLists.parseCpus("0-23")));
+  }
+
+  @Test
   void sharesLeaderCpusAndServesWorkersBeforeTreeThreads() {
     // Three replicas, two ingresses and two relays on one host.
     List<NodeConfig> nodes =

@@ -16,6 +16,7 @@ import org.bilbrook.checker.HostDelay;
 import org.bilbrook.checker.report.Report;
 import org.bilbrook.local.LocalNode;
 import org.bilbrook.server.node.affinity.CpuAssignment;
+import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.tools.fault.FaultInjector;
 import org.bilbrook.tools.fault.FaultPlan;
@@ -65,6 +66,7 @@ public final class LoadSession {
   private final List<HostDelay> hostDelays = new CopyOnWriteArrayList<>();
   private Consumer<HostDelay> hostDelayListener = hostDelays::add;
   private Map<Long, TailAnalysis.LeaderTrace> leaderTraces = Map.of();
+  private Map<String, ReplicaSampler.Sample> replicaBaseline = Map.of();
 
   /** {@code output} receives the progress. {@code nodeControl} is null without the cluster file. */
   public LoadSession(
@@ -95,6 +97,8 @@ public final class LoadSession {
         throw new IOException("the run cannot start: " + problems.iterator().next());
       }
       if (status.isEveryClientReady()) {
+        // This precedes the choice of the start time, so it delays no fault.
+        replicaBaseline = ReplicaSampler.fetchBaseline(listReplicas());
         return status;
       }
       if (System.nanoTime() - deadlineNs > 0) {
@@ -143,12 +147,7 @@ public final class LoadSession {
     load.startLoad(measurementStartNs);
     HostMonitor monitor;
     HostActivity activity;
-    try (var replicas =
-            new ReplicaSampler(
-                nodes.stream()
-                    .map(LocalNode::getConfig)
-                    .filter(node -> node.role() == NodeRole.REPLICA)
-                    .toList());
+    try (var replicas = new ReplicaSampler(listReplicas(), replicaBaseline);
         var injector =
             new FaultInjector(
                 plan.drawFaultPlan(workload),
@@ -165,14 +164,21 @@ public final class LoadSession {
           workload.getScenario().durationNs(),
           status -> monitor.addSample(status, clock.nanoTime()));
       summaryLines.addAll(monitor.finishMeasurement(load.getFrameLateness()));
-      activity =
-          HostActivity.computeActivity(replicas.sampleReplicas(), startStatus, load.getStatus());
+      LoadStatus endStatus = load.getStatus();
+      activity = HostActivity.computeActivity(replicas.sampleReplicas(), startStatus, endStatus);
       awaitFaults(injector);
     }
     drainClients(drainTarget);
     collectProblems();
     leaderTraces = monitor.fetchTraces();
     return monitor.createReport(load.getStatus(), activity);
+  }
+
+  private List<NodeConfig> listReplicas() {
+    return nodes.stream()
+        .map(LocalNode::getConfig)
+        .filter(node -> node.role() == NodeRole.REPLICA)
+        .toList();
   }
 
   /** Attributes the slowest batches of {@code report}, if this process ran the whole market. */

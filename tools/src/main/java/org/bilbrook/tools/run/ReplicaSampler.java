@@ -7,21 +7,24 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.bilbrook.server.node.config.NodeConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the metrics of this host's replicas once a second, because a killed replica loses its
  * counters. It misses what a replica did after its last sample.
  */
 final class ReplicaSampler implements AutoCloseable {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final String NAME_PREFIX = "bilbrook_";
 
   /** One replica's metrics by name, summed over labels, and its host's counters. */
@@ -31,36 +34,37 @@ final class ReplicaSampler implements AutoCloseable {
     }
   }
 
-  private final List<NodeConfig> replicas;
-  private final HttpClient client =
-      HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
-  private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
-  private final Map<String, Sample> lastSamples = new HashMap<>();
-  private ReplicaActivity activity = ReplicaActivity.NONE;
+  private final HttpClient client = createClient();
+  private final List<ReplicaCounters> counters = new ArrayList<>();
+  private final ScheduledExecutorService executor;
 
-  /** Takes the first sample, which is the baseline. */
-  ReplicaSampler(List<NodeConfig> replicas) {
-    this.replicas = replicas;
-    sampleReplicas();
-    var _ = executor.scheduleWithFixedDelay(this::sampleReplicas, 1, 1, TimeUnit.SECONDS);
+  /** Samples each replica on a thread of its own, so that a paused one delays no other. */
+  ReplicaSampler(List<NodeConfig> replicas, Map<String, Sample> baseline) {
+    executor = Executors.newScheduledThreadPool(replicas.size());
+    for (NodeConfig replica : replicas) {
+      var replicaCounters = new ReplicaCounters(replica, baseline.get(replica.name()));
+      counters.add(replicaCounters);
+      var _ =
+          executor.scheduleWithFixedDelay(replicaCounters::updateActivity, 1, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Returns a sample of each running replica by name. Cold processes can take seconds for it. */
+  static Map<String, Sample> fetchBaseline(List<NodeConfig> replicas) {
+    Map<String, Sample> samples = new HashMap<>();
+    try (HttpClient client = createClient()) {
+      for (NodeConfig replica : replicas) {
+        fetchSample(client, replica).ifPresent(sample -> samples.put(replica.name(), sample));
+      }
+    }
+    return samples;
   }
 
   /** Takes a further sample, and returns the activity since the baseline. */
-  synchronized ReplicaActivity sampleReplicas() {
-    for (NodeConfig replica : replicas) {
-      try {
-        var sample = new Sample(fetchMetrics(replica), HostUsage.Counters.readCounters());
-        Sample previous = lastSamples.put(replica.name(), sample);
-        if (previous != null) {
-          activity = activity.add(ReplicaActivity.computeIncrease(previous, sample));
-        }
-      } catch (IOException _) {
-        // A fault has stopped the replica.
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      }
-    }
-    return activity;
+  ReplicaActivity sampleReplicas() {
+    return counters.stream()
+        .map(ReplicaCounters::updateActivity)
+        .reduce(ReplicaActivity.NONE, ReplicaActivity::add);
   }
 
   @Override
@@ -69,7 +73,23 @@ final class ReplicaSampler implements AutoCloseable {
     client.shutdownNow();
   }
 
-  private Map<String, Long> fetchMetrics(NodeConfig replica)
+  private static HttpClient createClient() {
+    return HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+  }
+
+  private static Optional<Sample> fetchSample(HttpClient client, NodeConfig replica) {
+    try {
+      return Optional.of(
+          new Sample(fetchMetrics(client, replica), HostUsage.Counters.readCounters()));
+    } catch (IOException _) {
+      // A fault has stopped the replica.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return Optional.empty();
+  }
+
+  private static Map<String, Long> fetchMetrics(HttpClient client, NodeConfig replica)
       throws IOException, InterruptedException {
     int port = replica.ports().getHttpPort();
     InetAddress address = replica.getBindAddress(port).getAddress();
@@ -88,5 +108,29 @@ final class ReplicaSampler implements AutoCloseable {
                 line -> line.split("[{ ]", 2)[0],
                 line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
                 Long::sum));
+  }
+
+  /** One replica's last sample, and its activity until then. */
+  private final class ReplicaCounters {
+    private final NodeConfig replica;
+    private @Nullable Sample lastSample;
+    private ReplicaActivity activity = ReplicaActivity.NONE;
+
+    ReplicaCounters(NodeConfig replica, @Nullable Sample baseline) {
+      this.replica = replica;
+      lastSample = baseline;
+    }
+
+    synchronized ReplicaActivity updateActivity() {
+      fetchSample(client, replica).ifPresent(this::addSample);
+      return activity;
+    }
+
+    private void addSample(Sample sample) {
+      if (lastSample != null) {
+        activity = activity.add(ReplicaActivity.computeIncrease(lastSample, sample));
+      }
+      lastSample = sample;
+    }
   }
 }

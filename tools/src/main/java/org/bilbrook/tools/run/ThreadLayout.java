@@ -159,7 +159,7 @@ public record ThreadLayout(
             ? 0
             : Math.max(0, coreCount - SMALL_HOST_CORE_COUNT) / CORES_PER_EXTRA_PARTICIPANT_THREAD;
     int freeCpuCount =
-        CpuPlanner.selectAssignableCpus(IntStream.range(0, coreCount).boxed().toList()).size()
+        CpuPlanner.selectLocalClusterCpus(IntStream.range(0, coreCount).boxed().toList()).size()
             - CpuPlanner.countLocalCpus(
                 scenario.service().replicaCount(), ingressWorkers + relayWorkers)
             - ThreadedClientProcess.CPU_COUNT

@@ -31,6 +31,8 @@ class BenchCommandTest {
   private static final Path EVERY_FAULT = Path.of("../scenarios/every-fault.toml");
   private static final Path DISTRIBUTED =
       Path.of("src/test/resources/org/bilbrook/tools/command/distributed.toml");
+  private static final Path LONG_FAULTS =
+      Path.of("src/test/resources/org/bilbrook/tools/command/long-faults.toml");
   private static final Path MISBEHAVING =
       Path.of("src/test/resources/org/bilbrook/tools/command/misbehaving.toml");
   private static final int SIGTERM_EXIT_STATUS = 143;
@@ -58,15 +60,28 @@ class BenchCommandTest {
     }
 
     JsonNode figures = new ObjectMapper().readTree(report.toFile());
-    // The leader is partitioned, paused and killed, and an ingress is killed.
-    assertTrue(figures.at("/automatic_actions/leader_changes").asLong() >= 2);
-    assertTrue(figures.at("/automatic_actions/evictions").asLong() >= 1);
     double feedBytes = figures.at("/bytes_per_order/feed").asDouble();
     assertTrue(feedBytes > 0 && figures.at("/bytes_per_order/log").asDouble() > feedBytes);
     assertTrue(figures.at("/bytes_per_order/leader_sent").isNull());
 
     assertTrue(Files.readAllLines(sample).getFirst().startsWith("sequence,gateway_id,"));
     assertNoTemporaryFile();
+  }
+
+  /** Each fault outlasts the longest timeout of the action that it requires. */
+  @Test
+  void countsLeaderChangesAndEvictions() throws Exception {
+    Path report = directory.resolve("report.json");
+
+    try (var bench =
+        new CommandProcess(ToolsMain.class, directory, "bench", LONG_FAULTS, "--report", report)) {
+      assertExitStatusMatchesReport(bench, report);
+      String output = bench.readOutput();
+      assertCleanRun(report, output);
+      JsonNode actions = new ObjectMapper().readTree(report.toFile()).get("automatic_actions");
+      assertTrue(actions.get("leader_changes").asLong() >= 2, output);
+      assertTrue(actions.get("evictions").asLong() >= 1, output);
+    }
   }
 
   @Test
@@ -185,13 +200,16 @@ class BenchCommandTest {
         Stream.concat(arguments, Stream.of(nodeNames).map(name -> "--node=" + name)).toArray());
   }
 
-  /** A slow host may break the promises that depend on its speed, which makes the status 1. */
+  /** A slow host may break the promises that depend on its speed, or make the run void. */
   private void assertExitStatusMatchesReport(CommandProcess process, Path reportFile)
       throws Exception {
     process.awaitExit(() -> ProcessOutputs.readAll(directory));
     assertTrue(Files.exists(reportFile), () -> ProcessOutputs.readAll(directory));
-    boolean isBroken = !listBrokenKeys(new ObjectMapper().readTree(reportFile.toFile())).isEmpty();
-    process.assertExitStatus(isBroken ? 1 : 0, () -> ProcessOutputs.readAll(directory));
+    JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+    int unbrokenStatus = report.hasNonNull("void_reason") ? 2 : 0;
+    process.assertExitStatus(
+        listBrokenKeys(report).isEmpty() ? unbrokenStatus : 1,
+        () -> ProcessOutputs.readAll(directory));
   }
 
   private static List<String> listBrokenKeys(JsonNode report) {
