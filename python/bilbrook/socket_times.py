@@ -34,6 +34,13 @@ def read_raw_clock_ns() -> int:
     return time.perf_counter_ns() if HAS_RAW_CLOCK else time.monotonic_ns()
 
 
+def read_suspended_time_ns() -> int:
+    """Returns a lower bound on the time for which suspensions have stopped Linux's raw clock."""
+    if sys.platform != "linux":
+        return 0
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) - time.monotonic_ns()
+
+
 class SocketTimes:
     """The times of one connection's reads and writes."""
 

@@ -1,5 +1,6 @@
 """The late mark counts from the earliest time at which another firm can have the batch."""
 
+import struct
 from dataclasses import replace
 
 import pytest
@@ -7,6 +8,12 @@ from test_vectors import read_key_vector
 
 from bilbrook import ServiceError, relay_session
 from bilbrook.wire import Message
+
+
+@pytest.fixture(autouse=True)
+def freeze_suspended_time(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The real reading varies by the time between its two clocks."""
+    monkeypatch.setattr(relay_session, "read_suspended_time_ns", lambda: 0)
 
 
 @pytest.mark.parametrize(("max_lead_ns", "is_late"), [(0, False), (600, False), (601, True)])
@@ -74,3 +81,25 @@ def test_follows_backward_step_only_if_it_lasts(monkeypatch: pytest.MonkeyPatch)
         late_marks.append(session.is_late(replace(key, release_time_ns=relay_time_ns)))
 
     assert late_marks == [False] + [True] * 5 + [False] * 3
+
+
+def test_marks_queued_batches_after_suspension(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The raw clock stands still for 800 ms, between the second probe and its echo."""
+    suspended_ns = 0
+    monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: 0)
+    monkeypatch.setattr(relay_session, "read_suspended_time_ns", lambda: suspended_ns)
+    key = replace(read_key_vector(), flags=0, max_lead_ns=0)
+    session = relay_session.RelaySession()
+    session._spread_target_ns = 2_000_000
+    session._probe_arrivals_ns.append((0, key.release_time_ns))
+    session._probe_times_ns.append((7, 0))
+    assert not session.is_late(key)
+
+    suspended_ns = 800_000_000
+
+    assert session.is_late(key)
+    echo = Message(7, struct.pack("<qqq", 0, 7, key.release_time_ns), b"", 0)
+    session._record_relay_state(echo, 0)
+    assert len(session._probe_arrivals_ns) == 2
+    assert session.is_late(key)
+    assert not session.is_late(replace(key, release_time_ns=key.release_time_ns + suspended_ns))

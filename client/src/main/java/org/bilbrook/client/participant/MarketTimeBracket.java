@@ -51,10 +51,14 @@ final class MarketTimeBracket {
     slewInterval.raiseLowerBound(marketTimeNs, receiveTimeNs);
     // Market time has stepped forward, as after a full restart, so the upper bound is void.
     if (slewInterval.isEmpty()) {
-      slewInterval.hasUpperBound = false;
-      driftInterval.hasUpperBound = false;
+      discardUpperBound();
     }
     detectSlew();
+  }
+
+  void discardUpperBound() {
+    slewInterval.hasUpperBound = false;
+    driftInterval.hasUpperBound = false;
   }
 
   /** Records that the probe sent at {@code sendTimeNs} reached the relay at a market time. */

@@ -29,6 +29,7 @@ final class RelayClock {
   private final ProgressEncoder progressEncoder = new ProgressEncoder();
   private final MarketTimeBracket marketTime;
   private final ProbeSampler probeSampler;
+  private final SuspensionDetector suspensions;
 
   /** The clock of {@link #marketTime}, or null if that is the monotonic clock. */
   private final @Nullable NanoClock unslewedClock;
@@ -49,6 +50,7 @@ final class RelayClock {
     this.unslewedClock = clock.equals(unslewedClock) ? null : unslewedClock;
     marketTime = new MarketTimeBracket(/* isClockRaw= */ unslewedClock != null);
     probeSampler = new ProbeSampler(clockSource, clock, unslewedClock);
+    suspensions = new SuspensionDetector(clockSource);
     nextProgressTimeNs = clock.nanoTime();
   }
 
@@ -80,7 +82,9 @@ final class RelayClock {
     if (nowNs - nextProgressTimeNs >= 0) {
       codec.startMessage(progressEncoder).nextBatchNumber(nextBatchNumber).maxLagNs(maxLagNs);
       int index = (int) (progressCount % RECENT_PROBE_COUNT);
+      suspensions.updateMaxSuspensionNs(nowNs);
       Probe probe = probeSampler.sampleProbe();
+      suspensions.recordProbe(probe);
       probeUnslewedTimesNs[index] = probe.getRawMonotonicNs();
       probeMonotonicTimesNs[index] = probe.getMonotonicNs();
       probe.encode(
@@ -121,8 +125,9 @@ final class RelayClock {
     long timeNs = readBracketTimeNs(nowNs);
     maxLagNs = Math.max(maxLagNs, marketTime.getEstimateNs(timeNs) - batch.releaseTimeNs);
     long earliestDeliveryTimeNs = batch.releaseTimeNs - batch.maxLeadNs;
-    return batch.isLate
-        || marketTime.getUpperBoundNs(timeNs) - earliestDeliveryTimeNs > spreadTargetNs;
+    long latestTimeNs =
+        marketTime.getUpperBoundNs(timeNs) + suspensions.updateMaxSuspensionNs(nowNs);
+    return batch.isLate || latestTimeNs - earliestDeliveryTimeNs > spreadTargetNs;
   }
 
   /**
@@ -146,6 +151,9 @@ final class RelayClock {
   }
 
   private void recordProbeArrival(long monotonicNs, long marketTimeNs) {
+    if (suspensions.recordEcho(monotonicNs)) {
+      marketTime.discardUpperBound();
+    }
     if (unslewedClock == null) {
       marketTime.addProbeArrival(monotonicNs, marketTimeNs);
       return;

@@ -1,0 +1,20 @@
+# A suspension of a participant's host left late deliveries unmarked
+
+Fixed. Found by an independent model tester of the clients, on real processes.
+
+**Symptom.** The host's monotonic clocks stood still for 0.8 s, as in a suspension on Linux. In two runs of 30 suspensions, `tail` printed 76 and 68 batches 0.8 s late without the mark. With the same stops and running clocks, it printed none.
+
+**Cause.** The client bounds market time on its raw monotonic clock. The keys that were queued at the suspension fitted the old upper bound, until a later one refuted it.
+
+**Fix.** Both clients add the suspension to that bound.
+
+| Client | Evidence | Cost |
+|---|---|---|
+| Java | A forward step of its `ClockSource`, which it adds until a later probe is answered | A real step of over `spread_target` marks the deliveries of up to 100 ms and a round trip |
+| Python | `CLOCK_BOOTTIME`, by which it makes the earlier probes older | Two further clock reads for each batch |
+
+Discarding the bound at every step would have marked deliveries for steps of 20 µs too.
+
+**Limit.** A paused virtual machine whose wall clock stands still too shows nothing until the first fresh message. A `ClockSource` of the firm's own must count its steps.
+
+**Tests.** `RelayClockTest.marksQueuedBatchesAfterSuspension` and `test_marks_queued_batches_after_suspension` failed first.
