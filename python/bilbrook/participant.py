@@ -211,6 +211,8 @@ async def read_feed(
                         delivery = models.attach_model(delivery, session)
                         delivery = replace(
                             delivery,
+                            # Decided last, because the steps above can take milliseconds.
+                            is_late=session.is_late(batch[0]),
                             events=() if has_earlier_record else delivery.events,
                             advertised_relays=connector.advertised_relays,
                         )
@@ -271,7 +273,7 @@ def _verify_delivery(
         raise HistoryChangedError(f"{name} does not have the running hash in its key")
     return Delivery(
         batch,
-        session.is_late(key),
+        True,
         FeedPosition(batch.batch_number + 1, next_sequence, session.epoch, key.hash),
         batch.records[max(0, start_sequence - batch.first_sequence) :],
         session.is_results_only,

@@ -21,8 +21,10 @@ from bilbrook import (
     Record,
     Refusal,
     RefusalReason,
+    participant,
     read_feed,
 )
+from bilbrook.relay_session import Key, RelaySession
 from bilbrook.results import AttachedResult, StreamChecker
 
 Firms = dict[str, Credentials]
@@ -169,3 +171,31 @@ def test_reads_events_and_cancel_only_mark(firms: Firms) -> None:
         assert [(record.payload, record.is_cancel_only) for record in records] == [(b"c", True)]
 
     run_test(submit_and_read())
+
+
+def test_decides_late_mark_after_decoding_results(
+    firms: Firms, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each decoding takes a batch past the spread target."""
+    decoded_batch_numbers: set[int] = set()
+    attach_results = participant._ResultView.attach_results
+
+    def attach_results_slowly(
+        view: participant._ResultView, delivery: Delivery, key: Key, start_sequence: int
+    ) -> Delivery:
+        decoded_batch_numbers.add(key.batch_number)
+        return attach_results(view, delivery, key, start_sequence)
+
+    monkeypatch.setattr(participant._ResultView, "attach_results", attach_results_slowly)
+    monkeypatch.setattr(
+        RelaySession, "is_late", lambda _, key: key.batch_number in decoded_batch_numbers
+    )
+
+    async def read_first_delivery() -> None:
+        async with Gateway(firms["engine"], is_publisher=True) as engine:
+            outcome = await engine.submit_result(b"trade", topic="Q51")
+        assert isinstance(outcome, Acknowledgement)
+        async with contextlib.aclosing(read_feed(firms["demo"], outcome.sequence)) as feed:
+            assert (await anext(feed)).is_late
+
+    run_test(read_first_delivery())
