@@ -308,6 +308,20 @@ class ControlServiceTest {
     assertTrue(error.getMessage().contains("ingress-1"), error::getMessage);
   }
 
+  @Test
+  void leaderOfRelease040WaitsForStoppedWitnessOnlyIfFollowerKnowsOfRestore() throws IOException {
+    store.isOfRelease040 = true;
+    var followerStore = new InMemoryConfigurationStore();
+    ControlService.start(createRuntime("replica-1"), followerStore);
+    firms = new FirmManager(client, Duration.ofSeconds(5));
+
+    assertEquals(1, addFirm("acme").gatewayIds().size());
+
+    followerStore.history = new ConfigurationStore.History(2, true);
+    IOException error = assertThrows(IOException.class, () -> addFirm("beta"));
+    assertTrue(error.getMessage().contains("ingress-2"), error::getMessage);
+  }
+
   /** A node that cannot read its directory is in the same state as one that has just started. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -10,6 +10,7 @@ final class InMemoryConfigurationStore implements ConfigurationStore {
   volatile boolean isLeader;
   volatile boolean isNextResultUnknown;
   volatile boolean isDeposed;
+  volatile boolean isOfRelease040;
 
   @Override
   public Document getDocument() {
@@ -23,6 +24,9 @@ final class InMemoryConfigurationStore implements ConfigurationStore {
 
   @Override
   public boolean isFirstEpoch() {
+    if (isOfRelease040) {
+      throw new IllegalStateException("no command registry.is_first_epoch");
+    }
     return history.epoch() == 1;
   }
 

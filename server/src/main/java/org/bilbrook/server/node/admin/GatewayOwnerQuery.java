@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.witness.GatewayOwners;
@@ -48,10 +49,9 @@ final class GatewayOwnerQuery {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (true) {
       NodeConfig leader = client.findLeader(timeout);
-      var query =
-          new GatewayOwnerQuery(client, fetchLong(client, leader, RegistryCommands.EPOCH_COMMAND));
+      var query = new GatewayOwnerQuery(client, fetchEpoch(client, leader));
       query.collectAnswers();
-      if (fetchLong(client, leader, RegistryCommands.FIRST_EPOCH_COMMAND) != 0) {
+      if (query.isFirstEpoch(leader)) {
         return query.firmsByGatewayId;
       }
       query.storeAnswers();
@@ -69,11 +69,27 @@ final class GatewayOwnerQuery {
     }
   }
 
+  /** A leader of 0.4.0 cannot tell, so only another replica can then show a restore. */
+  private boolean isFirstEpoch(NodeConfig leader) throws IOException {
+    AdminClient.Reply reply = callNode(client, leader, RegistryCommands.FIRST_EPOCH_COMMAND);
+    if (!isUnknownCommand(reply)) {
+      return reply.result() != null && reply.result().asBoolean();
+    }
+    List<NodeConfig> replicas = getCluster().getNodes(NodeRole.REPLICA);
+    return client
+        .callNodes(replicas, RegistryCommands.FIRST_EPOCH_COMMAND, Map.of(), REPLY_TIMEOUT)
+        .values()
+        .stream()
+        .allMatch(it -> it.result() == null || it.result().asBoolean());
+  }
+
+  private ClusterConfig getCluster() {
+    return client.getMembers().applyTo(client.getFile());
+  }
+
   private void collectAnswers() throws IOException {
     List<NodeConfig> witnesses =
-        client.getMembers().applyTo(client.getFile()).getNodes().stream()
-            .filter(it -> it.role() != NodeRole.REPLICA)
-            .toList();
+        getCluster().getNodes().stream().filter(it -> it.role() != NodeRole.REPLICA).toList();
     for (var entry :
         client
             .callNodes(witnesses, RegistryCommands.GATEWAY_OWNERS_COMMAND, Map.of(), REPLY_TIMEOUT)
@@ -115,12 +131,19 @@ final class GatewayOwnerQuery {
         REPLY_TIMEOUT);
   }
 
-  /** Returns 1 for true, and 0 if {@code leader} does not answer or lacks {@code command}. */
-  private static long fetchLong(AdminClient client, NodeConfig leader, String command)
+  /** Returns 0 if {@code leader} does not answer or is of 0.4.0. */
+  private static long fetchEpoch(AdminClient client, NodeConfig leader) throws IOException {
+    AdminClient.Reply reply = callNode(client, leader, RegistryCommands.EPOCH_COMMAND);
+    return reply.result() == null ? 0 : reply.result().asLong();
+  }
+
+  private static AdminClient.Reply callNode(AdminClient client, NodeConfig node, String command)
       throws IOException {
-    return client.callNodes(List.of(leader), command, Map.of(), REPLY_TIMEOUT).values().stream()
-        .mapToLong(it -> it.result() == null ? 0 : it.result().asLong())
-        .sum();
+    return client
+        .callNodes(List.of(node), command, Map.of(), REPLY_TIMEOUT)
+        .values()
+        .iterator()
+        .next();
   }
 
   private static boolean isUnknownCommand(AdminClient.Reply reply) {
