@@ -110,10 +110,11 @@ final class MemberManager {
     }
     removeEntry(name);
     if (member != null) {
-      if (!removal.isForced && topology.listServers(member.role()).contains(member)) {
+      boolean isLeaving = !removal.isForced && topology.listServers(member.role()).contains(member);
+      if (isLeaving) {
         moveClients(member, removal.timeout);
       }
-      leader.removeMember(name);
+      leader.removeMember(name, isLeaving);
     } else if (isUnknown) {
       leader.retireName(name);
     } else {
@@ -243,6 +244,7 @@ final class MemberManager {
         timeout,
         () -> {
           JsonNode status = fetchStatus(member);
+          MemberChanges.checkLeaving(leader.fetchTopology(), member.name());
           int clientCount = status == null ? 0 : countClients(status);
           return clientCount == 0
               ? null

@@ -28,8 +28,11 @@ public record MemberClient(AdminClient client) {
     return callLeader(MemberCommands.DRAIN_COMMAND, Map.of(NAME_ARGUMENT, name));
   }
 
-  public Topology removeMember(String name) throws IOException {
-    return callLeader(MemberCommands.REMOVE_COMMAND, Map.of(NAME_ARGUMENT, name));
+  /** If {@code isLeaving}, it completes a {@link #drainMember} unless that was cancelled. */
+  public Topology removeMember(String name, boolean isLeaving) throws IOException {
+    return callLeader(
+        MemberCommands.REMOVE_COMMAND,
+        Map.of(NAME_ARGUMENT, name, MemberCommands.LEAVING_ARGUMENT, Boolean.toString(isLeaving)));
   }
 
   public Topology retireName(String name) throws IOException {

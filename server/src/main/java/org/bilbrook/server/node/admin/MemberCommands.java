@@ -25,6 +25,9 @@ public final class MemberCommands {
   static final String EXCHANGE_COMMAND = "member.exchange";
   static final String NAME_ARGUMENT = "name";
 
+  /** If true, a removal is refused unless the member is leaving. 0.4.0 ignores it. */
+  static final String LEAVING_ARGUMENT = "is_leaving";
+
   /** A {@link Member} as JSON. */
   static final String NODE_ARGUMENT = "node";
 
@@ -63,9 +66,14 @@ public final class MemberCommands {
                 it -> changes.drainMember(it, getArgument(arguments, NAME_ARGUMENT))));
     registry.accept(
         REMOVE_COMMAND,
-        arguments ->
-            commands.commitChange(
-                it -> changes.removeMember(it, getArgument(arguments, NAME_ARGUMENT))));
+        arguments -> {
+          String name = getArgument(arguments, NAME_ARGUMENT);
+          return commands.commitChange(
+              it ->
+                  Boolean.parseBoolean(arguments.get(LEAVING_ARGUMENT))
+                      ? changes.removeLeavingMember(it, name)
+                      : changes.removeMember(it, name));
+        });
     registry.accept(
         RETIRE_COMMAND,
         arguments ->

@@ -51,6 +51,20 @@ public record MemberChanges(ClusterConfig file) {
     return checkRelayTree(topology, updated.removeMembers(Set.of(name)));
   }
 
+  /** Completes the removal that {@link #drainMember} has started. */
+  public Topology removeLeavingMember(Topology topology, String name) {
+    checkLeaving(topology, name);
+    return removeMember(topology, name);
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code name} is a member that is not leaving. */
+  public static void checkLeaving(Topology topology, String name) {
+    Member member = topology.findMember(name);
+    if (member != null && member.state() != Member.State.LEAVING) {
+      throw new IllegalArgumentException("'member add' has cancelled the removal of " + name);
+    }
+  }
+
   /** Refuses for good the name of a node that is no member, such as one that a restore erased. */
   public Topology retireName(Topology topology, String name) {
     if (topology.findMember(name) != null) {

@@ -110,6 +110,17 @@ class TopologyTest {
   }
 
   @Test
+  void refusesToCompleteCancelledRemoval() {
+    Topology leaving = CHANGES.drainMember(TOPOLOGY, "a");
+    Topology removed = CHANGES.removeLeavingMember(leaving, "a");
+    Topology cancelled = CHANGES.addMember(leaving, FILE.getNode("a"));
+
+    assertEquals(Set.of("a"), Set.copyOf(removed.removedNames()));
+    assertEquals(removed, CHANGES.removeLeavingMember(removed, "a"));
+    assertRefusal("has cancelled", () -> CHANGES.removeLeavingMember(cancelled, "a"));
+  }
+
+  @Test
   void refusesChangeThatRunningNodesCannotFollow() {
     Topology reduced = CHANGES.removeMember(TOPOLOGY, "a");
     Topology joining = CHANGES.addMember(reduced, createFile("c").getNode("c"));
