@@ -19,6 +19,7 @@ import org.bilbrook.server.node.admin.AdminClient;
 import org.bilbrook.server.node.admin.NodeHealth;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
+import org.bilbrook.server.node.witness.WitnessFile;
 import org.bilbrook.server.replica.state.HaltCause;
 import org.jspecify.annotations.Nullable;
 
@@ -323,13 +324,19 @@ record ClusterStatus(
     return null;
   }
 
-  /** A node gets the leader's registry only after it has reported the commits that it has seen. */
+  /**
+   * A node gets the leader's registry only after it has reported the commits that it has loaded.
+   */
   private static List<String> listMissingWitnesses(
       Map<NodeConfig, AdminClient.Reply> replies, NodeHealth leaderHealth) {
     return replies.entrySet().stream()
         .filter(entry -> entry.getKey().role() != NodeRole.REPLICA)
         .filter(
-            entry -> getHealth(entry.getValue()).registryEpoch() != leaderHealth.registryEpoch())
+            entry ->
+                getHealth(entry.getValue()).registryEpoch() != leaderHealth.registryEpoch()
+                    || !getDetails(entry.getValue())
+                        .path(WitnessFile.STATUS_SECTION)
+                        .asBoolean(true))
         .map(entry -> entry.getKey().name())
         .toList();
   }

@@ -88,6 +88,16 @@ class ClusterStatusTest {
     assertOutputContains("kept the records up to sequence number 7");
   }
 
+  @Test
+  void withholdsKeptSequenceWhileWitnessCannotReadItsFiles() {
+    addReply("replica-1", true).putObject("sequencer").put("halted", true).put("kept_sequence", 7);
+    addReply("ingress-1", false).put("is_witness_loaded", true);
+    addReply("relay-1", false).put("is_witness_loaded", false);
+
+    assertNull(ClusterStatus.summarizeCluster("test", replies).keptSequence());
+    assertOutputContains("is not proved without [relay-1]");
+  }
+
   private ObjectNode addReply(String nodeName, boolean isLeader) {
     ObjectNode result = AdminJson.MAPPER.createObjectNode();
     result.set(

@@ -99,6 +99,7 @@ public final class ControlService {
     context.scheduleDiskTask("witness-file", WitnessFile.SYNC_INTERVAL_NS, file::syncDisk);
     context.addReadinessCheck(
         "the witnessed commits are stored in data_directory", file::isCurrent);
+    context.addStatus(WitnessFile.STATUS_SECTION, file::isLoaded);
     return new RegistrySubscriber(
         network,
         context.getTopology(),

@@ -26,6 +26,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class WitnessFile {
   public static final String FILE_NAME = "lineages";
+
+  /** The status section that holds {@link #isLoaded}. 0.4.0 lacks it. */
+  public static final String STATUS_SECTION = "is_witness_loaded";
+
   public static final long SYNC_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
@@ -77,6 +81,7 @@ public final class WitnessFile {
   private @Nullable Disk disk;
   private boolean hasCommitFile;
   private boolean isFailing;
+  private volatile boolean isLoaded;
   private volatile long expiryTimeNs;
 
   public WitnessFile(WitnessStore store, Supplier<Disk> diskFactory, NanoClock clock) {
@@ -91,6 +96,11 @@ public final class WitnessFile {
     return clock.nanoTime() - expiryTimeNs < 0;
   }
 
+  /** Returns whether the store has the earlier processes' lineages. Thread-safe. */
+  public boolean isLoaded() {
+    return isLoaded;
+  }
+
   /** Loads the earlier processes' lineages if that is still due, and stores any change. */
   public void syncDisk() {
     try {
@@ -102,6 +112,7 @@ public final class WitnessFile {
         store.addEarlierGatewayOwners(storedOwners);
         storedLineages = loadLineages(disk);
         store.addEarlierLineages(storedLineages);
+        isLoaded = true;
         // An unchanged file is not stored again, and may be a copy that was never synced.
         FILE_NAMES.forEach(disk::syncFile);
       }
