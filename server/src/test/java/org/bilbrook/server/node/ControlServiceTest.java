@@ -189,6 +189,21 @@ class ControlServiceTest {
   }
 
   @Test
+  void stagesNoCredentialsForRegistryBeyondItsLimit() {
+    List<FirmSpec> specs =
+        IntStream.range(0, 20_000)
+            .mapToObj(index -> FirmSpec.createParticipant("firm-%058d".formatted(index)))
+            .toList();
+    List<Credentials> staged = new ArrayList<>();
+
+    var error =
+        assertThrows(IllegalArgumentException.class, () -> firms.addFirms(specs, staged::addAll));
+
+    assertTrue(error.getMessage().contains("but the limit is 2097152"), error::getMessage);
+    assertEquals(0, staged.size());
+  }
+
+  @Test
   void refusesRateLimitForPublisher() throws IOException {
     Set<FirmRole> roles = Set.of(FirmRole.PUBLISHER);
     assertThrows(IllegalArgumentException.class, () -> new FirmSpec("engine", roles, 1, 500));

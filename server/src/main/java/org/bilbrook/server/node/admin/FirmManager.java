@@ -259,18 +259,22 @@ public final class FirmManager {
     return timeMs;
   }
 
-  private static Map<String, String> createSetArguments(long expectedVersion, List<Firm> firms) {
+  private static byte[] encodeRegistry(List<Firm> firms) {
     byte[] content = RegistryCodec.encodeFirms(firms);
     if (content.length > ConfigurationStore.MAX_DOCUMENT_LENGTH) {
       throw new IllegalArgumentException(
           "a registry of %d firms takes %d bytes, but the limit is %d"
               .formatted(firms.size(), content.length, ConfigurationStore.MAX_DOCUMENT_LENGTH));
     }
+    return content;
+  }
+
+  private static Map<String, String> createSetArguments(long expectedVersion, List<Firm> firms) {
     return Map.of(
         "expected_version",
         Long.toString(expectedVersion),
         "content",
-        Base64.getEncoder().encodeToString(content));
+        Base64.getEncoder().encodeToString(encodeRegistry(firms)));
   }
 
   /** Commits {@code edit}, which gives each of {@code names} the token at the same index. */
@@ -280,7 +284,10 @@ public final class FirmManager {
       Function<FirmRegistry, List<Firm>> edit,
       CredentialsStager stager)
       throws IOException {
-    stager.stageCredentials(listCredentials(edit.apply(getRegistry()), names, tokens));
+    List<Firm> firms = edit.apply(getRegistry());
+    // A registry beyond its limit is refused before any file is written.
+    var _ = encodeRegistry(firms);
+    stager.stageCredentials(listCredentials(firms, names, tokens));
     var attempt = new TokenChange(edit);
     try {
       return listCredentials(changeRegistry(attempt, true).getFirms(), names, tokens);
