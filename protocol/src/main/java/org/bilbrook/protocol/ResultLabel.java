@@ -71,6 +71,10 @@ public final class ResultLabel {
             | (isLast ? ResultBody.LAST_PART_FLAG : 0));
   }
 
+  public @Nullable String getTopic() {
+    return topic;
+  }
+
   /** Returns the flags of the result's {@link OrderRecord}. */
   public int getFlags() {
     return flags;

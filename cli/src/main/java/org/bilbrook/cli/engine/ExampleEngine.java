@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -173,6 +174,7 @@ public final class ExampleEngine implements FeedListener {
       if (results.getGatewayId() == gatewayId) {
         Result expected = unpublishedResults.pollFirst();
         if (expected == null
+            || !Objects.equals(expected.label().getTopic(), results.getTopic())
             || !expected.text().equals(new String(results.copyPayload(), US_ASCII))) {
           throw new IllegalStateException(
               "the result with sequence number %d differs from this engine's; its publisher had other rules or gate closures"

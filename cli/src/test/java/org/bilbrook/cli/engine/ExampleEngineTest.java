@@ -81,9 +81,17 @@ class ExampleEngineTest {
         thread.join();
       }
 
-      String reason = ExampleEngine.runEngine(credentials, Map.of());
-
-      assertTrue(reason.contains("sequence number 1 differs"), reason);
+      for (Map<String, Instant> closureTimes :
+          List.of(Map.<String, Instant>of(), Map.of("Q49", Instant.EPOCH))) {
+        var restarted = new FutureTask<>(() -> ExampleEngine.runEngine(credentials, closureTimes));
+        Thread restartedThread = Thread.ofPlatform().start(restarted);
+        try {
+          String reason = restarted.get(60, TimeUnit.SECONDS);
+          assertTrue(reason.contains("sequence number 1 differs"), reason);
+        } finally {
+          restartedThread.interrupt();
+        }
+      }
     }
   }
 
