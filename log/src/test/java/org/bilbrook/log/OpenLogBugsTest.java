@@ -1,6 +1,7 @@
 package org.bilbrook.log;
 
 import static org.bilbrook.log.SimulatedLogCluster.SETTINGS;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -26,6 +27,24 @@ class OpenLogBugsTest {
     cluster.runForMs(5000);
 
     assertNotNull(cluster.findLeader());
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/recovery-needs-removed-replicas.md")
+  void recoversFromLogThatPrecedesTwoReplacements() {
+    SimulatedReplica survivor = followers.getFirst();
+    MemoryDisk oldDisk = survivor.getDisk().createCopy();
+    for (SimulatedReplica old : List.of(followers.getLast(), leader)) {
+      cluster.removeReplica(old, cluster.addLearner().getName());
+      old.crash();
+    }
+    cluster.replicas.forEach(replica -> replica.setReplicaNames(cluster.listNames()));
+    cluster.replicas.forEach(cluster::wipeDisk);
+    survivor.setDisk(oldDisk);
+    cluster.replicas.forEach(cluster::startReplica);
+    cluster.assertNoLeader();
+
+    assertDoesNotThrow(() -> survivor.getLog().getConsensus().forceRecovery(77));
   }
 
   @Test
