@@ -59,6 +59,6 @@ Nor did the 10% that an independent model tester had seen under overlapping faul
 
 A simulation of that market, with random stalls of its two gateway threads, refused 0.5 to 3% too. The cause was in the Java client: [its linger time began late](linger-counts-from-submission.md). That is fixed.
 
-**Open.** `quiet.toml` has not run on an idle machine since that fix, so it is not shown that the real refusals had this cause. In one run on a crowded machine before it, 15 of 16 refused frames had waited for over `max_shared_stall`.
+**Open.** That fix did not help on real processes: one run of `quiet.toml` on the idle machine refused 61 of 11,002, each during a stall or a fault, against 60 before it. In one run on a crowded machine before it, 15 of 16 refused frames had waited for over `max_shared_stall`.
 
 There is no expected failure, because the simulation shows no remaining cause. [A stall of a single light gateway](lone-light-gateway-stall.md) has its own, and a stall beyond `max_shared_stall` is refused by design.
