@@ -1,4 +1,4 @@
-# Overload control overshot in some seeds
+# Overload control overshoots in some seeds
 
 Found by the developers (models) in the simulation, when two unrelated fixes changed its timeline. It is what [the earlier work on these cases](overload-tests-are-marginal.md) left.
 
@@ -51,7 +51,19 @@ Each figure is one run for each seed of the test's workload.
 | And less the last duty cycle of each gap | 351 to 470 ms in 14 | **0.88** to 1.09 in 10 |
 | **Instead, without the gaps that are mostly one duty cycle** | 351 to 470 ms in 24 | 0.94 to 1.09 in 21 |
 
-The last variant was chosen on 14 of those seeds for lost capacity and on 10 for slow commits. The old code failed the latter case in only one seed, so that gain rests on the trace more than on the count.
+The last variant was chosen on 14 of those seeds for lost capacity and on 10 for slow commits.
+
+Twelve further seeds of each case ran after that choice.
+
+| Case | Seeds | Before | After |
+|---|---|---|---|
+| Slow commits | 21 to 32 | **0.89** to 1.12 | 0.94 to 1.12 |
+| Lost capacity | 24, 27, 29 | **506**, **554**, 478 ms | **506**, **554**, **500** ms |
+| | The other nine from 25 to 35 | Not run | 361 to 451 ms |
+
+**Open.** Lost capacity still has no margin: two of 36 seeds miss 500 ms with or without the fixes, and a third now reaches it. Their first outcomes take 1.3 to 1.5 s. That remainder is not traced.
+
 Neither fix has run on real processes in these two cases.
 
 **Tests.** `CapacityLossTest.lossOfReplicaCpuIsAnsweredQuickly` and `ExcessLoadTest.commitDelayDoesNotLowerAdmittedRate`, unchanged. `ReplicaSilenceTimeoutTest` and `CommitDelayMeterTest` check the two rules.
+The first test is an expected failure in seed 27, which runs only with `-Dsimulation.firstSeed=27 -Dsimulation.seedCount=1`. A change of timing can move that failure to another seed.

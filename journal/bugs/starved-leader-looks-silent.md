@@ -11,7 +11,7 @@ With 16 busy loops, at 1.5 million orders a second on eight CPUs of a less crowd
 
 **Attempt.** A limit of 1 ms on the sequencer's poll removed the silence in six seeds. But the leader then read one source at a time and proposed half as often, and the slowest outcomes took 777 to 1,150 ms, against 543 to 835 ms in that build.
 
-**Partial fix.** [The workers' timeout now grows with the gaps between the leader's messages](overload-control-overshoots.md). With three quarters of the capacity lost, none of 24 seeds then had an action or missed 500 ms, against six before.
+**Partial fix.** [The workers' timeout now grows with the gaps between the leader's messages](overload-control-overshoots.md). With three quarters of the capacity lost, none of 24 seeds then had an action or missed 500 ms, against six before. Two of 12 further seeds miss it by up to 54 ms, as they did before.
 With that fix alone and 0.025 cores instead of 0.04 for 6 s, outcomes still take 4 s and the leadership is transferred three to six times, in 12 of 12 seeds. In three of them the leader also suspected the workers. That remainder is not traced.
 
 **Test.** `CapacityLossTest.severeLossOfReplicaCpuCausesNoAction` is an expected failure. It takes more CPU time away, so that every seed shows an action.
