@@ -84,7 +84,7 @@ All runs had 16 CPUs of the 32-core virtual machine, whose other half was busy. 
 
 | Load | Pinned | Not pinned |
 |---|---|---|
-| `every-fault.toml`: longest outage | 7 s in nine of ten runs, because a restarted replica was not back before the next lost its disk | 211 to 249 ms in seven runs |
+| `every-fault.toml`: longest outage | 7 s in nine of ten runs, because a restarted replica was not back before the next lost its disk | 211 to 249 ms in eight runs |
 | `smoke.toml`: latency p50; p99, ms | 2.9, 2.5, 2.3; 484, 35, 13 | 3.8, 5.2, 5.0; 17, 23, 25 |
 | The same: spread p50, µs | 192, 170, 125 | 464, 1,010, 719 |
 | 400,000 orders a second from 200 gateways: latency p50; p99, ms | 21, 33, 46; 140, 164, over 1% refused | 9.4, 9.7, 6.2; 73, 40, 22 |

@@ -43,6 +43,7 @@ class BenchCommandTest {
   void keepsEveryPromiseUnderEveryFault() throws Exception {
     Path report = directory.resolve("report.json");
     Path sample = directory.resolve("sample.csv");
+    String output;
 
     try (var bench =
         new CommandProcess(
@@ -55,11 +56,14 @@ class BenchCommandTest {
             "--sample",
             sample)) {
       assertExitStatusMatchesReport(bench, report);
-      assertCleanRun(report, bench.readOutput());
-      assertEquals(18, bench.readOutput().lines().filter(l -> l.contains("fault ends:")).count());
+      output = bench.readOutput();
+      assertCleanRun(report, output);
+      assertEquals(18, output.lines().filter(l -> l.contains("fault ends:")).count());
     }
 
     JsonNode figures = new ObjectMapper().readTree(report.toFile());
+    // The leader is partitioned, paused and disconnected.
+    assertTrue(figures.at("/automatic_actions/leader_changes").asLong() >= 2, output);
     double feedBytes = figures.at("/bytes_per_order/feed").asDouble();
     assertTrue(feedBytes > 0 && figures.at("/bytes_per_order/log").asDouble() > feedBytes);
     assertTrue(figures.at("/bytes_per_order/leader_sent").isNull());
@@ -77,8 +81,10 @@ class BenchCommandTest {
         new CommandProcess(ToolsMain.class, directory, "bench", LONG_FAULTS, "--report", report)) {
       assertExitStatusMatchesReport(bench, report);
       String output = bench.readOutput();
-      assertCleanRun(report, output);
-      JsonNode actions = new ObjectMapper().readTree(report.toFile()).get("automatic_actions");
+      JsonNode figures = new ObjectMapper().readTree(report.toFile());
+      // No gateway counts as healthy, because every ingress is killed.
+      assertCleanTotals(figures, output);
+      JsonNode actions = figures.get("automatic_actions");
       assertTrue(actions.get("leader_changes").asLong() >= 2, output);
       assertTrue(actions.get("evictions").asLong() >= 1, output);
     }
@@ -223,18 +229,23 @@ class BenchCommandTest {
 
   private static void assertCleanRun(Path reportFile, String output) throws IOException {
     JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
-    assertTrue(Report.CAPACITY_DEPENDENT_KEYS.containsAll(listBrokenKeys(report)), output);
-    assertEquals(0, report.at("/orders/unresolved").asLong(), output);
-    // The checker's limits on refusals depend on the host's speed, unlike this one.
-    long permittedCount =
-        report.at("/orders/submitted").asLong()
-            - report.at("/orders/refused_by_reason/RATE_LIMITED").asLong();
-    assertTrue(report.at("/orders/acknowledged").asLong() > permittedCount / 2, output);
+    assertCleanTotals(report, output);
     assertFalse(report.at("/details/gateways").isEmpty(), output);
     for (JsonNode gateway : report.at("/details/gateways")) {
       assertTrue(
           gateway.get("refusal_count").asLong() < gateway.get("outcome_count").asLong(), output);
     }
+  }
+
+  private static void assertCleanTotals(JsonNode report, String output) {
+    assertTrue(Report.CAPACITY_DEPENDENT_KEYS.containsAll(listBrokenKeys(report)), output);
+    assertEquals(0, report.at("/orders/unresolved").asLong(), output);
+    // The checker's limits on refusals depend on the host's speed, unlike these.
+    assertTrue(report.path("offered_share").asDouble() > 0.5, output);
+    long permittedCount =
+        report.at("/orders/submitted").asLong()
+            - report.at("/orders/refused_by_reason/RATE_LIMITED").asLong();
+    assertTrue(report.at("/orders/acknowledged").asLong() > permittedCount / 2, output);
     assertEquals(0, report.get("failures").size(), output);
   }
 
