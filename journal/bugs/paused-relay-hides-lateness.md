@@ -9,7 +9,20 @@ If the relay's time links were also cut, both had thousands of unmarked deliveri
 
 **Fix.** The Python client also keeps a lower bound from the relay's earlier times, which decays at 12.5% and lasts for 5 s, as the Java client does.
 
-**Open.** That bound has decayed after eight times the step, and a new session has none. Only the relay can do better: a key whose commit time is in its future shows that its clock is behind.
-That was not built. It would change the release of every batch, and needs tests against a leader whose clock has jumped forward.
+That bound has decayed after eight times the step, and a new session has none. So the relay now checks its clock too: a key that arrives before its commit time, by more than both nodes' bounds, shows that one of them is wrong.
+The relay then marks every delivery late, until a time probe has verified its clock and a key agrees with it. The key carries the leader's bound in a trailing field.
 
-**Tests.** `test_follows_backward_step_only_if_it_lasts` failed first. `EarlyKnowledgeTest.deliveriesOfRelayWithSlowClockAreMarkedLate` is an expected failure.
+| Option | Result |
+|---|---|
+| Step the relay's clock to the commit time | Not built. A jump of the leader's clock would release batches early |
+| Judge each key by itself | Not built. A key that is delayed after the suspension agrees with the slow clock |
+| Leave out the leader's bound | Not built. A leader that is slewing off an error would cause marks on every relay for seconds |
+| **Only mark, from a contradiction until a probe** | Built. No release time changes. After simulated jumps of the leader by 0.5 to 50 ms, no key is early, and none is marked once the probes have returned |
+
+**Cost.** An undetected jump of the leader by under 2 ms causes late marks until the next probe, and on a relay without probes until they return. A leader of 0.4.0 sends no bound, so it causes them for as long as it is ahead by more than a key's transit and the relay's bound.
+
+**Open.** No key shows a suspension that is shorter than its own transit plus both bounds. That is a fraction of a millisecond on a healthy path, but more if all keys are delayed from before the suspension.
+Marking every delivery of a relay without recent probes would close this, but would also mark punctual deliveries whenever probes queue. It was not built.
+
+**Tests.** `test_follows_backward_step_only_if_it_lasts` and `EarlyKnowledgeTest.deliveriesOfRelayWithSlowClockAreMarkedLate` failed first, as did `marksDeliveriesOfOldAndNewSessions` and `marksLastUntilProbeVerifiesClock` in `SlowRelayClockTest`.
+Its `marksDeliveriesWhoseKeysAreDelayedByAsMuchAsClockIsBehind` is an expected failure.

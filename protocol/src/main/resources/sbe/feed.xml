@@ -148,6 +148,7 @@
     <field name="privateKey" id="30" type="Bytes16" description="Never sent to a firm"/>
     <field name="privateLength" id="31" type="int32" description="Of the private results' ciphertext, or 0"/>
     <field name="unverifiedNs" id="150" type="int64" description="The part of commitTimeNs that may be a jump of the leader's clock. 0.4.0 omits it"/>
+    <field name="clockBoundNs" id="151" type="int64" description="The leader's bound on market time at commitTimeNs. 0.4.0 omits it"/>
   </sbe:message>
   <sbe:message name="TreeHeartbeat" id="21" description="From the leader, forwarded unchanged">
     <field name="epoch" id="1" type="int64"/>

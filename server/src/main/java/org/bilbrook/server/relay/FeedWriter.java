@@ -333,6 +333,7 @@ final class FeedWriter {
         wasLastKeyReplayed
             || isSilent
             || !clock.isSynchronized()
+            || context.state.isClockBehind
             || key.maxLeadNs() + lagNs + compensationNs + context.getClockMarginNs()
                 > settings.spreadTargetNs();
     context.deliveryCount.incrementAndGet();

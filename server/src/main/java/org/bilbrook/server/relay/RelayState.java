@@ -32,6 +32,9 @@ final class RelayState {
   /** Whether the leader has excluded this relay, or its clock's bound makes every key late. */
   volatile boolean isDraining;
 
+  /** The last result of the {@link SlowClockDetector}. */
+  volatile boolean isClockBehind;
+
   volatile RelayProgress progress = RelayProgress.NONE;
 
   /** Whether stripes wait for most child relays. */

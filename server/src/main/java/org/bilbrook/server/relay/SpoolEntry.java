@@ -16,7 +16,7 @@ record SpoolEntry(long batchNumber, @Nullable TreeKeyDecoder key, @Nullable Ciph
   static final int OVERHEAD_BYTES = 512;
 
   /**
-   * Points {@code decoder} at the last message of {@code codec}, whose last field may be absent.
+   * Points {@code decoder} at the last message of {@code codec}, whose last fields may be absent.
    */
   static TreeKeyDecoder wrapKey(FeedCodec codec, TreeKeyDecoder decoder) {
     return codec.wrapDecoder(decoder, TreeKeyDecoder.unverifiedNsEncodingOffset());

@@ -66,6 +66,7 @@ public final class TreeAgent implements ScheduledAgent, ParentLink.Receiver {
   private final boolean isEdge;
   private final ParentRelays parents;
   private final @Nullable ChildRelays children;
+  private final SlowClockDetector slowClockDetector;
   private final StripeAssembler assembler;
   private final LeaderTracker leader;
   private final ArrivalMeasurements arrivals;
@@ -108,6 +109,7 @@ public final class TreeAgent implements ScheduledAgent, ParentLink.Receiver {
                 isEdge ? ports.getForwardingPort() : ports.getFirmDataPort(0),
                 report -> parents.sendReport(report.buffer(), report.buffer().capacity()))
             : null;
+    slowClockDetector = new SlowClockDetector(node.marketClock());
     assembler = new StripeAssembler(layout, node.marketClock(), children, this::onCiphertext);
     nextLinkTimerTimeNs = node.getMonotonicTimeNs();
     nextReportTimeNs = nextLinkTimerTimeNs;
@@ -198,7 +200,9 @@ public final class TreeAgent implements ScheduledAgent, ParentLink.Receiver {
     unreportedKeyCount++;
     Spool spool = state.spool;
     if (spool != null) {
-      spool.putKey(SpoolEntry.copyKey(key));
+      TreeKeyDecoder copy = SpoolEntry.copyKey(key);
+      state.isClockBehind = slowClockDetector.checkKey(copy);
+      spool.putKey(copy);
       arrivals.recordKey(key, node.marketClock().getTimeNs());
       onStored(spool, lastKeyBatchNumber);
     }

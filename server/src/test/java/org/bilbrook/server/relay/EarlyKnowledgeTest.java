@@ -163,7 +163,6 @@ class EarlyKnowledgeTest {
 
   /** No time probe shows the relay that its host was suspended. */
   @Test
-  @ExpectedFailure("journal/bugs/paused-relay-hides-lateness.md")
   void deliveriesOfRelayWithSlowClockAreMarkedLate() {
     long offsetNs = tree.getMarketTimeNs() - tree.simulation.getTimeNs();
     tree.clocksByNode.put(
@@ -215,7 +214,7 @@ class EarlyKnowledgeTest {
   @Test
   void keyOfPreviousReleaseHasNoUnverifiedTime() {
     TreeKeyEncoder key = new FeedCodec().startMessage(new TreeKeyEncoder());
-    key.commitTimeNs(7).unverifiedNs(-1);
+    key.commitTimeNs(7).unverifiedNs(-1).clockBoundNs(-1);
     int blockLength = TreeKeyEncoder.unverifiedNsEncodingOffset();
     new MessageHeaderEncoder().wrap(key.buffer(), 0).blockLength(blockLength);
     var codec = new FeedCodec();
@@ -223,7 +222,9 @@ class EarlyKnowledgeTest {
 
     TreeKeyDecoder copy = SpoolEntry.copyKey(SpoolEntry.wrapKey(codec, new TreeKeyDecoder()));
 
-    assertEquals(List.of(7L, 0L), List.of(copy.commitTimeNs(), copy.unverifiedNs()));
+    assertEquals(
+        List.of(7L, 0L, 0L),
+        List.of(copy.commitTimeNs(), copy.unverifiedNs(), copy.clockBoundNs()));
   }
 
   @Test

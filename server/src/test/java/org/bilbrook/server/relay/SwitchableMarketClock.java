@@ -9,6 +9,7 @@ final class SwitchableMarketClock implements MarketClock {
   private final MarketClock exactClock;
   private boolean isSynchronized = true;
   private long errorNs;
+  private long jumpNs;
   private long verifiedTimeNs = Long.MAX_VALUE;
 
   SwitchableMarketClock(NanoClock monotonicClock, long epochOffsetNs) {
@@ -25,6 +26,11 @@ final class SwitchableMarketClock implements MarketClock {
     errorNs = aheadNs;
   }
 
+  /** Runs ahead by {@code newJumpNs}, or behind if it is negative. The bound does not cover it. */
+  void setUndetectedJump(long newJumpNs) {
+    jumpNs = newJumpNs;
+  }
+
   void showMarketTime() {
     isSynchronized = true;
     errorNs = 0;
@@ -32,7 +38,7 @@ final class SwitchableMarketClock implements MarketClock {
 
   @Override
   public long getTimeNs() {
-    return exactClock.getTimeNs() + errorNs;
+    return exactClock.getTimeNs() + errorNs + jumpNs;
   }
 
   @Override
@@ -66,7 +72,7 @@ final class SwitchableMarketClock implements MarketClock {
 
   @Override
   public long toMarketTimeNs(long monotonicNs) {
-    return exactClock.toMarketTimeNs(monotonicNs) + errorNs;
+    return exactClock.toMarketTimeNs(monotonicNs) + errorNs + jumpNs;
   }
 
   @Override

@@ -154,6 +154,7 @@ final class ReleaseCoordinator {
       key.logIndex(logIndex)
           .commitTimeNs(commitTimeNs)
           .unverifiedNs(verifiedClock.updateOmittedNs(commitTimeNs, 0))
+          .clockBoundNs(marketClock.getBoundNs())
           .releaseTimeNs(releaseTimeNs)
           .maxLeadNs(schedule.getMaxLeadNs())
           .sendWindowNs(schedule.getSendWindowNs());
