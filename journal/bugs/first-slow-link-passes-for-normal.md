@@ -10,6 +10,10 @@ No other node followed it. The simulation takes the latest time of any node that
 **Fix.** Until a node has once tracked half of its open links, it compares its median with 0 instead. Links of over 1 ms are therefore doubtful while they settle.
 Taking the median of the nodes in the simulation's check would have hidden the wrong bound.
 
-By a model tester's reading, a node with at most two open links can still take the first for normal, and one with links of over 1 ms stays doubtful while it tracks under half of them. Neither was run.
+**Open.** A model tester read two further cases in the code, and both occur in virtual time.
 
-**Test.** `SystemSimulationTest.keepsPromisesUnderRandomFaults` failed first, in that seed.
+- In a cluster of three nodes, one that starts behind 11 ms of one-way delay is 5.5 ms wrong and not doubtful, in three of four cases. Its bound of 5.6 ms holds.
+  Requiring more than half of the links changed nothing. The slow link is one of each peer's two, so it raises their medians to half of its own.
+- A node with links of 3 ms stays doubtful if it starts while over half of its peers are down. That errs toward late, and is left as it is. The stricter rule extended it to exactly half.
+
+**Tests.** `SystemSimulationTest.keepsPromisesUnderRandomFaults` failed first, in that seed. `TimeSynchronizerTest.oneOfThreeNodesThatStartsBehindDelayIsDoubtful` is an expected failure.

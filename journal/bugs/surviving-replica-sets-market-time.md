@@ -14,6 +14,6 @@ In the tester's script on real processes, market time then stayed within 0.2 ms 
 
 **Cost.** If no running node has market time, and only two replicas run, whose hosts' clocks disagree, market time waits for the third. In the default layout, [one jump with a host down causes that](jump-with-host-down-stops-market.md).
 
-**Not fixed.** A replica [with no live peer on another host](only-running-host-sets-market-time.md) does not detect its jump.
+A replica [with no live peer on another host](only-running-host-sets-market-time.md) can detect its jump only when one returns.
 
 **Test.** In `TimeSynchronizerTest`: `jumpOfOnlyRunningReplicaDoesNotMoveMarketTime` and `suspensionOfOnlyRunningReplicaDoesNotMoveMarketTime`.

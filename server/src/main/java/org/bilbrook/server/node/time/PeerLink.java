@@ -44,6 +44,7 @@ final class PeerLink implements ConnectionHandler {
   private final TimeProbeEncoder encoder = new TimeProbeEncoder();
   private final TimeProbeDecoder decoder = new TimeProbeDecoder();
   private final JumpDetector jumpDetector = new JumpDetector();
+  private final JumpAttribution jumpAttribution;
   private final String peerName;
   private final HostClock host;
   private final PeerTable peerTable;
@@ -66,6 +67,7 @@ final class PeerLink implements ConnectionHandler {
 
   private boolean isKernelShared;
   private JumpSource jumpSource = JumpSource.NONE;
+  private boolean isOwnTimeDisputed;
 
   // A jump can show only some probes later, so only the older sample is certain to precede it.
   private HostOffsets latestOffsets = new HostOffsets(0, 0, 0);
@@ -76,10 +78,12 @@ final class PeerLink implements ConnectionHandler {
     this.peerTable = peerTable;
     this.peerIndex = peerIndex;
     this.host = host;
+    jumpAttribution = new JumpAttribution(host.monotonicClock().nanoTime());
   }
 
   /** Sends {@code ownTime} in a probe if one is due. */
   int sendDueProbe(NodeTime ownTime, long nowNs) {
+    jumpAttribution.recordOwnTime(nowNs);
     if (connection == null || nowNs - sendTimeNs < getProbeIntervalNs()) {
       return 0;
     }
@@ -147,6 +151,11 @@ final class PeerLink implements ConnectionHandler {
     return nowNs - receiveTimeNs > STALE_NS ? JumpSource.NONE : jumpSource;
   }
 
+  /** See {@link JumpAttribution#isOwnTimeDisputed}. It lasts until the offset is learned again. */
+  boolean isOwnTimeDisputed(long nowNs) {
+    return isOwnTimeDisputed && nowNs - receiveTimeNs <= STALE_NS;
+  }
+
   JumpDetector getJumpDetector() {
     return jumpDetector;
   }
@@ -198,6 +207,7 @@ final class PeerLink implements ConnectionHandler {
               .formatted(templateId, length, TimeProbeDecoder.TEMPLATE_ID, MIN_PROBE_LENGTH));
     }
     TimeProbeDecoder probe = decoder.wrapAndApplyHeader(buffer, offset, headerDecoder);
+    jumpAttribution.recordProbe(probe.sendTimeNs(), newReceiveTimeNs, peerTime == null);
     peerTime = decodeNodeTime(probe);
     remoteSendTimeNs = probe.sendTimeNs();
     receiveTimeNs = newReceiveTimeNs;
@@ -205,7 +215,7 @@ final class PeerLink implements ConnectionHandler {
     if (probe.hasEcho() != 0) {
       boolean isNewEcho = echoSendTimeNs != probe.echoSendTimeNs();
       echoSendTimeNs = probe.echoSendTimeNs();
-      addExchange(probe.echoReceiveTimeNs(), probe.hostOffsetNs());
+      addExchange(probe.echoReceiveTimeNs(), peerTime);
       hasEcho = true;
       if (isNewEcho) {
         recordHealth(probe);
@@ -222,7 +232,7 @@ final class PeerLink implements ConnectionHandler {
         peerName, receiveTimeNs - echoSendTimeNs - heldNs, report, receiveTimeNs);
   }
 
-  private void addExchange(long echoReceiveTimeNs, long peerHostOffsetNs) {
+  private void addExchange(long echoReceiveTimeNs, NodeTime peer) {
     // Virtual machines restored from one snapshot share a boot id, so causality must agree too.
     isKernelShared &=
         echoReceiveTimeNs - echoSendTimeNs >= 0 && receiveTimeNs - remoteSendTimeNs >= 0;
@@ -233,24 +243,37 @@ final class PeerLink implements ConnectionHandler {
       if (tracker.isSettled()) {
         if (!wasSettled) {
           jumpDetector.reset();
+          jumpAttribution.reset();
         }
         if (!isKernelShared) {
           jumpDetector.updateBaseline(tracker, receiveTimeNs);
+          jumpAttribution.updateBaseline(
+              echoSendTimeNs, echoReceiveTimeNs, receiveTimeNs, tracker, peer);
         }
         jumpSource = JumpSource.NONE;
+        isOwnTimeDisputed = false;
         verifiedTimeNs = isKernelShared ? Long.MIN_VALUE : echoSendTimeNs;
       }
     } else {
       if (tracker != null && wasSettled && !isKernelShared) {
         long jumpNs = remoteSendTimeNs - tracker.toRemoteTimeNs(receiveTimeNs);
-        jumpSource = findJumpSource(jumpNs, peerHostOffsetNs);
+        jumpSource = findJumpSource(jumpNs, peer.hostOffsetNs());
       }
       tracker = new OscillatorTracker(receiveTimeNs, remoteSendTimeNs);
     }
     jumpDetector.addExchange(echoSendTimeNs, echoReceiveTimeNs, remoteSendTimeNs, receiveTimeNs);
+    if (!tracker.isSettled() && !isKernelShared) {
+      // The first exchanges after a jump can be too slow to prove its size.
+      jumpAttribution.addExchange(
+          echoSendTimeNs, echoReceiveTimeNs, remoteSendTimeNs, receiveTimeNs, peer);
+      isOwnTimeDisputed |= jumpAttribution.isOwnTimeDisputed();
+      if (jumpSource == JumpSource.UNKNOWN) {
+        jumpSource = jumpAttribution.findSuspendedEnd();
+      }
+    }
     if (!tracker.isSettled() || receiveTimeNs - latestOffsets.timeNs() >= STALE_NS) {
       previousOffsets = latestOffsets;
-      latestOffsets = new HostOffsets(receiveTimeNs, host.measureOffsetNs(), peerHostOffsetNs);
+      latestOffsets = new HostOffsets(receiveTimeNs, host.measureOffsetNs(), peer.hostOffsetNs());
     }
   }
 

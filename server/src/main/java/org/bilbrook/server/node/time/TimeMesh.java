@@ -236,6 +236,10 @@ public final class TimeMesh {
     return jumpNs;
   }
 
+  boolean isOwnTimeDisputed(long nowNs) {
+    return links.stream().anyMatch(link -> link.isOwnTimeDisputed(nowNs));
+  }
+
   long countClockJumps(PeerLink.JumpSource source, long nowNs) {
     return links.stream().filter(link -> link.getJumpSource(nowNs) == source).count();
   }

@@ -25,8 +25,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
   /** The largest rate at which a node approaches the reference. */
   static final double MAX_APPROACH_RATE = 200e-6;
 
+  static final double HOLDOVER_DRIFT = 100e-6;
+
   private static final double APPROACH_TIME_CONSTANT_NS = 1e9;
-  private static final double HOLDOVER_DRIFT = 100e-6;
 
   /** Market times that differ by more than this and their bounds disagree. */
   private static final long AGREEMENT_NS = MILLISECONDS.toNanos(1);
@@ -97,6 +98,9 @@ public final class TimeSynchronizer implements ScheduledAgent {
   private boolean isInHoldover;
 
   private boolean hasTrackedMostLinks;
+
+  /** Whether this node has lost market time in a jump that its host's replica may not know of. */
+  private boolean isHostSuspected;
 
   /** The last verified monotonic time outside a holdover. */
   private long boundVerifiedTimeNs;
@@ -236,10 +240,10 @@ public final class TimeSynchronizer implements ScheduledAgent {
     if (isInHoldover || referenceIndex == ownIndex) {
       clock.setCorrectionNs(0);
     }
-    if (mesh.countClockJumps(PeerLink.JumpSource.OWN, nowNs) > remotePeerCount
-        || mesh.countClockJumps(PeerLink.JumpSource.UNKNOWN, nowNs) > peers.size()) {
-      // A jump against most peers is this node's own, as after a migration of its virtual machine.
+    isHostSuspected &= !clock.isSynchronized();
+    if (isOwnJumpSuspected(peers.size(), remotePeerCount, nowNs)) {
       clock.setUnsynchronized();
+      isHostSuspected |= remotePeerCount == 0 && !isKernelSharedByMajority;
     } else if (reference == null && !clock.isSynchronized() && !canResumeOwnTime(replicas, nowNs)) {
       bootstrapTime(peers, replicas, nowNs);
     } else if (reference == null || isInHoldover) {
@@ -259,16 +263,28 @@ public final class TimeSynchronizer implements ScheduledAgent {
           candidates.stream()
               .filter(it -> isInAgreement(it, reference.getMarketTimeNs(), reference.boundNs()))
               .count();
-      followReference(
-          reference,
-          peers,
-          agreeingCount > replicaCount / 2 || isConfirmedByMostNodes(reference, peers),
-          nowNs);
+      boolean hasMajority = agreeingCount > replicaCount / 2;
+      if (hasMajority || !isHostSuspected || !reference.isKernelShared()) {
+        followReference(
+            reference, peers, hasMajority || isConfirmedByMostNodes(reference, peers), nowNs);
+      }
     }
     long timeNs = clock.toMarketTimeNs(nowNs);
     clock.setUtcOffsetNs(
         wallClocks.clampToMedianNs(timeNs + clock.getUtcOffsetNs(), replicas) - timeNs);
     updateUtcTime(timeNs + clock.getUtcOffsetNs(), replicas.size() > replicaCount / 2, elapsedNs);
+  }
+
+  /**
+   * A jump against most peers is this node's own, as after a migration of its virtual machine. If
+   * no other host confirms this one, its nodes are only one clock, and cannot outvote any peer.
+   */
+  private boolean isOwnJumpSuspected(int trackedPeerCount, long remotePeerCount, long nowNs) {
+    long unknownJumpCount = mesh.countClockJumps(PeerLink.JumpSource.UNKNOWN, nowNs);
+    boolean isUnconfirmed = remotePeerCount == 0 && !isKernelSharedByMajority;
+    return mesh.countClockJumps(PeerLink.JumpSource.OWN, nowNs) > remotePeerCount
+        || unknownJumpCount > trackedPeerCount
+        || (isUnconfirmed && (unknownJumpCount > 0 || mesh.isOwnTimeDisputed(nowNs)));
   }
 
   /** Returns whether this replica has lost market time in a jump that a majority has shared. */
@@ -293,11 +309,25 @@ public final class TimeSynchronizer implements ScheduledAgent {
     clock.setUtcTimeMs(NANOSECONDS.toMillis(utcTimeNs));
   }
 
-  /** Returns the synchronized replicas that have followed the latest step to a logged time. */
-  private static List<PeerView> listCandidates(List<PeerView> replicas) {
+  /**
+   * Returns the synchronized replicas that have followed the latest step to a logged time. That
+   * time is only a lower bound, so a minority's step yields to the replicas that are ahead of it.
+   */
+  private List<PeerView> listCandidates(List<PeerView> replicas) {
     List<PeerView> candidates = replicas.stream().filter(it -> it.time().isSynchronized()).toList();
     long floorNs = candidates.stream().mapToLong(it -> it.time().stepFloorNs()).max().orElse(0);
-    return candidates.stream().filter(it -> it.time().stepFloorNs() == floorNs).toList();
+    List<PeerView> stepped =
+        candidates.stream().filter(it -> it.time().stepFloorNs() == floorNs).toList();
+    List<PeerView> ahead =
+        candidates.stream()
+            .filter(it -> stepped.stream().allMatch(other -> isAhead(it, other)))
+            .toList();
+    return ahead.isEmpty() || stepped.size() > replicaCount / 2 ? stepped : ahead;
+  }
+
+  private static boolean isAhead(PeerView replica, PeerView other) {
+    return replica.getMarketTimeNs() > other.getMarketTimeNs()
+        && !isInAgreement(replica, other.getMarketTimeNs(), other.boundNs());
   }
 
   /** With a replica down, only the ingresses and relays can show which of the others has jumped. */
@@ -438,18 +468,20 @@ public final class TimeSynchronizer implements ScheduledAgent {
     ReferenceEstimate estimate = estimateReference(reference, peers, ownTimeNs);
     long targetNs = ownTimeNs + estimate.offsetNs();
     boolean hasWideLinks = checkLinkBounds(peers);
-    boolean hasNewFloor = reference.time().stepFloorNs() > stepFloorNs;
+    // Either this node or the reference has been behind a logged time. Neither may step back to it.
+    boolean isBehindAfterStep =
+        reference.time().stepFloorNs() != stepFloorNs && estimate.offsetNs() > 0;
     // The middle of a wide bound moves by half of any delay that ends in one direction, and is no
     // better than this node's time. Only the error beyond the bound is proven.
     long correctionNs = estimate.offsetNs();
-    if (hasWideLinks && clock.isSynchronized() && !hasNewFloor) {
+    if (hasWideLinks && clock.isSynchronized() && !isBehindAfterStep) {
       correctionNs -= Math.clamp(correctionNs, -estimate.boundNs(), estimate.boundNs());
     }
     clock.setCorrectionNs(Math.abs(correctionNs));
     boolean isFar =
         Math.abs(correctionNs) > AGREEMENT_NS
             && !isWithinTolerance(estimate.offsetNs(), estimate.boundNs());
-    boolean mayStep = !clock.isSynchronized() || hasMajority || hasNewFloor;
+    boolean mayStep = !clock.isSynchronized() || hasMajority || isBehindAfterStep;
     if (reference.isKernelShared() && (mayStep || !isFar)) {
       clock.setMapping(reference.time().mapping());
     } else if (!clock.isInitialized() || (mayStep && isFar)) {

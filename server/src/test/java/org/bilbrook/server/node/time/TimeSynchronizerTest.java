@@ -847,8 +847,59 @@ class TimeSynchronizerTest {
     assertSynchronizedNearTrueTime(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 100", "1, 100", "0, 1000", "1, 1000", "0, 5000", "1, 5000"})
+  void suspensionOfOneOfTwoRunningHostsDoesNotStopMarketTime(int hostIndex, long durationMs) {
+    startThreeHosts(2);
+    suspendHost(hostIndex, durationMs);
+
+    assertSynchronizedNearTrueTime(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void suspensionOfHostWithMostRunningNodesDoesNotMoveMarketTime(int hostIndex) {
+    startThreeHosts(2);
+    Node stoppedNode = nodes.remove(2 * REPLICA_COUNT + 1 - hostIndex);
+    stoppedNode.network.close();
+    simulation.runFor(SECOND_NS);
+    suspendHost(hostIndex, 1000);
+
+    assertSynchronizedNearTrueTime(2);
+  }
+
+  /** The probes are those of a forward jump of the stalled host, whose clocks are right here. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void suspensionDuringStallOfOtherRunningHostDoesNotMoveMarketTime(int hostIndex) {
+    startThreeHosts(2);
+    listHostNodes(1 - hostIndex).forEach(node -> node.network.setPaused(true));
+    suspendHost(hostIndex, 300);
+    listHostNodes(1 - hostIndex).forEach(node -> node.network.setPaused(false));
+    simulation.runFor(4 * SECOND_NS);
+    listHostNodes(2).forEach(Node::start);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  /** The stalled host reads the probes from after the jump late, so they first seem to match. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void jumpDuringStallOfOtherRunningHostDoesNotMoveMarketTime(int hostIndex) {
+    startThreeHosts(2);
+    listHostNodes(1 - hostIndex).forEach(node -> node.network.setPaused(true));
+    stepHostClocks(hostIndex, 150);
+    simulation.runFor(100 * MILLISECOND_NS);
+    stepHostClocks(hostIndex, 150);
+    simulation.runFor(400 * MILLISECOND_NS);
+    listHostNodes(1 - hostIndex).forEach(node -> node.network.setPaused(false));
+    simulation.runFor(4 * SECOND_NS);
+    listHostNodes(2).forEach(Node::start);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
   @Test
-  @ExpectedFailure("journal/bugs/only-running-host-sets-market-time.md")
   void jumpOfOnlyRunningHostDoesNotMoveMarketTime() {
     startThreeHostsAndStepClocks(1, 0, 300);
     simulation.runFor(SECOND_NS);
@@ -857,8 +908,162 @@ class TimeSynchronizerTest {
     assertSynchronizedNearTrueTime(3);
   }
 
-  /** Starts three nodes per host, stops all but the first hosts, and steps both clocks of one. */
+  @Test
+  void nodesThatDetectJumpBeforeTheirReplicaDoNotReturnToItsTime() {
+    startThreeHostsAndStepClocks(1, 0, 300);
+    simulation.setDelay("host4", "host0", 10 * SECOND_NS, 0);
+    nodes.get(4).start();
+    simulation.runFor(2 * SECOND_NS);
+    nodes.get(4).network.close();
+    simulation.setDelay("host4", "host0", 100_000, 100_000);
+    nodes.stream().filter(node -> node.network.isClosed()).forEach(Node::start);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  /** A negative {@code jumpMs} is a suspension. */
+  @ParameterizedTest
+  @CsvSource({"60, false", "300, false", "300, true", "2000, true", "-300, false", "-5000, false"})
+  void hostsThatReturnSeparatelyDoNotFollowJumpOfOnlyRunningHost(long jumpMs, boolean isRebooted) {
+    startThreeHosts(1);
+    suspendHost(0, Math.max(0, -jumpMs));
+    stepHostClocks(0, Math.max(0, jumpMs));
+    simulation.runFor(SECOND_NS);
+
+    restartHost(1, isRebooted);
+    for (int step = 0; step < 400; step++) {
+      simulation.runFor(10 * MILLISECOND_NS);
+      listHostNodes(1).forEach(node -> assertFalse(node.isSynchronized(), "node " + node.index));
+    }
+    restartHost(2, isRebooted);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-300, 0", "300, 0", "-3000, 500", "0, 500"})
+  void onlyRunningHostKeepsMarketTimeWhenAnotherRebootsWithWrongClock(long errorMs, long stallMs) {
+    startThreeHosts(1);
+    listHostNodes(0).forEach(node -> node.network.setPaused(true));
+    simulation.runFor(stallMs * MILLISECOND_NS);
+    listHostNodes(0).forEach(node -> node.network.setPaused(false));
+    listHostNodes(1).forEach(node -> node.hostErrorNs = errorMs * MILLISECOND_NS);
+    restartHost(1, true);
+
+    runSmoothly(2 * SECOND_NS, listHostNodes(0));
+    assertSynchronizedNearTrueTime(2);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/only-running-host-sets-market-time.md")
+  void suspensionOfOnlyRunningHostDoesNotMoveMarketTimeOfRebootedHosts() {
+    startThreeHosts(1);
+    suspendHost(0, 300);
+    restartHost(1, true);
+    restartHost(2, true);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/only-running-host-sets-market-time.md")
+  void smallJumpOfOnlyRunningHostDoesNotMoveMarketTime() {
+    startThreeHostsAndStepClocks(1, 0, 30);
+    restartHost(1, false);
+    restartHost(2, false);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/only-running-host-sets-market-time.md")
+  void jumpOfOnlyRunningHostWithRestartedNodeDoesNotMoveMarketTime() {
+    startThreeHosts(1);
+    nodes.get(3).network.close();
+    nodes.get(3).start();
+    simulation.runFor(SECOND_NS);
+    stepHostClocks(0, 300);
+    restartHost(1, false);
+    restartHost(2, false);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 300", "1, 300", "0, 20", "0, -20"})
+  void jumpOfHostWithMostRunningNodesDoesNotMoveMarketTime(int hostIndex, long jumpMs) {
+    startThreeHosts(2);
+    nodes.remove(2 * REPLICA_COUNT + 1 - hostIndex).network.close();
+    simulation.runFor(SECOND_NS);
+    stepHostClocks(hostIndex, jumpMs);
+    simulation.runFor(4 * SECOND_NS);
+    listHostNodes(2).forEach(Node::start);
+
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hostOfAllReplicasKeepsMarketTimeWhenOnlyOtherHostJumps(boolean isReconnected) {
+    shareKernel();
+    Node relay = nodes.getLast();
+    relay.kernelId++;
+    startNodes();
+    if (isReconnected) {
+      simulation.resetConnections("host" + relay.index);
+    }
+    relay.originNs += 300 * MILLISECOND_NS;
+    relay.hostErrorNs += 300 * MILLISECOND_NS;
+
+    for (int step = 0; step < 200; step++) {
+      simulation.runFor(10 * MILLISECOND_NS);
+      nodes.forEach(it -> assertTrue(it.equals(relay) || it.isSynchronized(), "node " + it.index));
+    }
+  }
+
+  /** With {@code jitterUs}, the link between the two live replicas settles after the others. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0", "0, 300, 0", "2, 300, 0", "0, 900, 3000", "2, 900, 3000", "1, 1500, 3000"})
+  void electionOfReplicaThatWasSuspendedDoesNotMoveMarketTimeBack(
+      int hostIndex, long electionDelayMs, long jitterUs) {
+    startThreeHosts(3);
+    int liveHostIndex = (hostIndex + 1) % REPLICA_COUNT;
+    simulation.setDelay("host" + hostIndex, "host" + liveHostIndex, 100_000, jitterUs * 1000);
+    listHostNodes(hostIndex).forEach(node -> simulation.resetConnections("host" + node.index));
+    suspendHost(hostIndex, 3000);
+    nodes.get((hostIndex + 2) % REPLICA_COUNT).network.close();
+    simulation.runFor(electionDelayMs * MILLISECOND_NS);
+
+    long horizonNs = EPOCH_NS + simulation.getTimeNs() - 200 * MILLISECOND_NS;
+    nodes.get(hostIndex).clock.advanceTo(horizonNs);
+    runSmoothly(4 * SECOND_NS, listHostNodes(liveHostIndex));
+
+    nodes.removeIf(node -> node.network.isClosed());
+    assertSynchronizedNearTrueTime(3);
+  }
+
+  @Test
+  void replicaThatMissedStepToLoggedTimeAndIsAheadDoesNotOutvoteMajority() {
+    startNodes();
+    Node replica = nodes.getFirst();
+    replica.network.setPaused(true);
+    simulation.resetConnections("host0");
+    nodes.get(2).clock.advanceTo(nodes.get(2).clock.getTimeNs() + SECOND_NS);
+    simulation.runFor(3 * SECOND_NS);
+    replica.originNs += 1020 * MILLISECOND_NS;
+    replica.network.setPaused(false);
+
+    runSmoothly(4 * SECOND_NS, nodes.subList(1, NODE_COUNT));
+    assertAllAgree(100_000);
+  }
+
   private void startThreeHostsAndStepClocks(int runningHostCount, int hostIndex, long jumpMs) {
+    startThreeHosts(runningHostCount);
+    stepHostClocks(hostIndex, jumpMs);
+  }
+
+  /** Starts three nodes per host, and stops all but the first {@code runningHostCount} hosts. */
+  private void startThreeHosts(int runningHostCount) {
     IntStream.range(NODE_COUNT, 3 * REPLICA_COUNT).forEach(this::addNode);
     for (Node node : nodes) {
       Node replica = nodes.get(node.index % REPLICA_COUNT);
@@ -871,11 +1076,34 @@ class TimeSynchronizerTest {
         .filter(node -> node.index % REPLICA_COUNT >= runningHostCount)
         .forEach(node -> node.network.close());
     simulation.runFor(2 * SECOND_NS);
-    for (Node node : nodes) {
-      if (node.index % REPLICA_COUNT == hostIndex) {
-        node.originNs += jumpMs * MILLISECOND_NS;
-        node.hostErrorNs += jumpMs * MILLISECOND_NS;
+  }
+
+  private List<Node> listHostNodes(int hostIndex) {
+    return nodes.stream().filter(node -> node.index % REPLICA_COUNT == hostIndex).toList();
+  }
+
+  private void stepHostClocks(int hostIndex, long jumpMs) {
+    for (Node node : listHostNodes(hostIndex)) {
+      node.originNs += jumpMs * MILLISECOND_NS;
+      node.hostErrorNs += jumpMs * MILLISECOND_NS;
+    }
+  }
+
+  /** Stops a host's nodes and both of its clocks for {@code durationMs}. */
+  private void suspendHost(int hostIndex, long durationMs) {
+    listHostNodes(hostIndex).forEach(node -> node.network.setPaused(true));
+    simulation.runFor(durationMs * MILLISECOND_NS);
+    stepHostClocks(hostIndex, -durationMs);
+    listHostNodes(hostIndex).forEach(node -> node.network.setPaused(false));
+  }
+
+  private void restartHost(int hostIndex, boolean isRebooted) {
+    for (Node node : listHostNodes(hostIndex)) {
+      if (isRebooted) {
+        node.originNs = -simulation.getTimeNs();
+        node.kernelId += REPLICA_COUNT;
       }
+      node.start();
     }
   }
 
@@ -887,6 +1115,25 @@ class TimeSynchronizerTest {
         assertTrue(node.isSynchronized(), "node " + node.index + " is synchronized");
         assertEquals(0, (double) node.getErrorNs(), 2 * MILLISECOND_NS, "node " + node.index);
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/first-slow-link-passes-for-normal.md")
+  void oneOfThreeNodesThatStartsBehindDelayIsDoubtful() {
+    nodes.subList(REPLICA_COUNT, NODE_COUNT).clear();
+    members.subList(REPLICA_COUNT, NODE_COUNT).clear();
+    startNodes();
+    List<Node> restartedNodes = nodes.subList(1, REPLICA_COUNT);
+    restartedNodes.forEach(node -> node.network.close());
+    delayLinks(1, 11_000, 0, 0);
+    restartedNodes.forEach(Node::start);
+
+    Node node = nodes.get(1);
+    for (int elapsedMs = 0; elapsedMs < 4000; elapsedMs++) {
+      simulation.runFor(MILLISECOND_NS);
+      long errorNs = Math.abs(node.getErrorNs());
+      assertTrue(node.clock.isDoubtful() || errorNs < MILLISECOND_NS, "errorNs " + errorNs);
     }
   }
 
