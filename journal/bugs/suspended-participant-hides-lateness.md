@@ -6,12 +6,9 @@ Fixed. Found by an independent model tester of the clients, on real processes.
 
 **Cause.** The client bounds market time on its raw monotonic clock. The keys that were queued at the suspension fitted the old upper bound, until a later one refuted it.
 
-**Fix.** Both clients add the suspension to that bound.
+**Fix.** Both clients add a forward step of the wall clock to that bound, until a later probe is answered. Python first read `CLOCK_BOOTTIME`, which no step changes. A second model tester then got 18 unmarked batches in 15 pauses that stopped that clock too, as the restore of a container does.
 
-| Client | Evidence | Cost |
-|---|---|---|
-| Java | A forward step of its `ClockSource`, which it adds until a later probe is answered | A real step of over `spread_target` marks the deliveries of up to 100 ms and a round trip |
-| Python | `CLOCK_BOOTTIME`, by which it makes the earlier probes older | Two further clock reads for each batch |
+**Cost.** A real step of over `spread_target` marks the deliveries of up to 100 ms and a round trip. Each batch takes two or three further clock reads.
 
 Discarding the bound at every step would have marked deliveries for steps of 20 µs too.
 

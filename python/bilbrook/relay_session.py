@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from bilbrook.batch import Ciphertext
 from bilbrook.data_validator import SILENCE_TIMEOUT_S, DataValidator
-from bilbrook.socket_times import HAS_RAW_CLOCK, read_raw_clock_ns, read_suspended_time_ns
+from bilbrook.socket_times import HAS_RAW_CLOCK, measure_wall_offset_ns, read_raw_clock_ns
 from bilbrook.wire import (
     CONNECTION_ERRORS,
     PROBE_FORMAT,
@@ -140,7 +140,7 @@ class RelaySession:
         self._probe_times_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
         # For recent probes: the unslewed send time, and the market time of the arrival.
         self._probe_arrivals_ns: deque[tuple[int, int]] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
-        self._suspended_time_ns = read_suspended_time_ns()
+        self._wall_offset_ns, _ = measure_wall_offset_ns()
         # For the message that gives the best lower bound of market time: the market time of the
         # send, and an unslewed time after the arrival.
         self._relay_time_ns = (0, 0)
@@ -263,11 +263,12 @@ class RelaySession:
         return send_time_ns + elapsed_ns - elapsed_ns // _SLEW_DIVISOR
 
     def _backdate_probes(self) -> None:
-        """Adds a suspension of this host to the age of the probes that precede it."""
-        suspension_ns = read_suspended_time_ns() - self._suspended_time_ns
+        """Adds a forward step, which may be a suspension, to the age of the earlier probes."""
+        min_offset_ns, max_offset_ns = measure_wall_offset_ns()
+        suspension_ns = min_offset_ns - self._wall_offset_ns
+        self._wall_offset_ns = max(min_offset_ns, min(self._wall_offset_ns, max_offset_ns))
         if suspension_ns <= 0:
             return
-        self._suspended_time_ns += suspension_ns
         for index, (monotonic_ns, send_ns) in enumerate(list(self._probe_times_ns)):
             self._probe_times_ns[index] = monotonic_ns, send_ns - suspension_ns
         for index, (send_ns, arrival_ns) in enumerate(list(self._probe_arrivals_ns)):

@@ -34,11 +34,15 @@ def read_raw_clock_ns() -> int:
     return time.perf_counter_ns() if HAS_RAW_CLOCK else time.monotonic_ns()
 
 
-def read_suspended_time_ns() -> int:
-    """Returns a lower bound on the time for which suspensions have stopped Linux's raw clock."""
+def measure_wall_offset_ns() -> tuple[int, int]:
+    """Bounds the wall clock minus the monotonic clock, which only a step or a suspension changes.
+
+    That holds only on Linux, so the result is constant elsewhere.
+    """
     if sys.platform != "linux":
-        return 0
-    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) - time.monotonic_ns()
+        return 0, 0
+    start_ns, wall_time_ns = time.monotonic_ns(), time.time_ns()
+    return wall_time_ns - time.monotonic_ns(), wall_time_ns - start_ns
 
 
 class SocketTimes:

@@ -11,9 +11,9 @@ from bilbrook.wire import Message
 
 
 @pytest.fixture(autouse=True)
-def freeze_suspended_time(monkeypatch: pytest.MonkeyPatch) -> None:
+def freeze_wall_offset(monkeypatch: pytest.MonkeyPatch) -> None:
     """The real reading varies by the time between its two clocks."""
-    monkeypatch.setattr(relay_session, "read_suspended_time_ns", lambda: 0)
+    monkeypatch.setattr(relay_session, "measure_wall_offset_ns", lambda: (0, 0))
 
 
 @pytest.mark.parametrize(("max_lead_ns", "is_late"), [(0, False), (600, False), (601, True)])
@@ -85,17 +85,19 @@ def test_follows_backward_step_only_if_it_lasts(monkeypatch: pytest.MonkeyPatch)
 
 def test_marks_queued_batches_after_suspension(monkeypatch: pytest.MonkeyPatch) -> None:
     """The raw clock stands still for 800 ms, between the second probe and its echo."""
-    suspended_ns = 0
+    offset_ns, suspended_ns = 0, 800_000_000
     monkeypatch.setattr(relay_session, "read_raw_clock_ns", lambda: 0)
-    monkeypatch.setattr(relay_session, "read_suspended_time_ns", lambda: suspended_ns)
+    monkeypatch.setattr(relay_session, "measure_wall_offset_ns", lambda: (offset_ns, offset_ns))
     key = replace(read_key_vector(), flags=0, max_lead_ns=0)
     session = relay_session.RelaySession()
     session._spread_target_ns = 2_000_000
     session._probe_arrivals_ns.append((0, key.release_time_ns))
     session._probe_times_ns.append((7, 0))
+    # An earlier backward step of the wall clock must not hide it.
+    offset_ns -= 10 * suspended_ns
     assert not session.is_late(key)
 
-    suspended_ns = 800_000_000
+    offset_ns += suspended_ns
 
     assert session.is_late(key)
     echo = Message(7, struct.pack("<qqq", 0, 7, key.release_time_ns), b"", 0)
