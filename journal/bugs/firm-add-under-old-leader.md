@@ -4,10 +4,10 @@ Fixed. Found by an independent model tester of the operator's tools, on real pro
 
 **Symptom.** Under a leader of 0.4.0, and with one ingress down, `firm add` failed in a cluster that had never been restored. It advised `member remove --force`.
 
-**Cause.** That leader cannot say whether the log has been restored, and the command [assumed that it had](restore-frees-gateway-ids.md).
+**Cause.** That leader lacks the command that says whether the log has been restored, and the command [assumed that it had](restore-frees-gateway-ids.md).
 
-**Fix.** The command then asks the other replicas, and waits for every witness only if one of them knows of a restore.
+**Fix.** The command reads that leader's status, which has a `kept_sequence` only after a restore or a forced recovery.
 
-**Cost.** While no running replica is of 0.5.0, the command does not wait for a stopped witness after a restore, like that of 0.4.0.
+The first fix asked the other replicas instead. With all of them on 0.4.0, a second model tester saw a lost gateway id pass to another firm.
 
-**Test.** `ControlServiceTest.leaderOfRelease040WaitsForStoppedWitnessOnlyIfFollowerKnowsOfRestore` failed first.
+**Test.** `ControlServiceTest.leaderOfRelease040WaitsForStoppedWitnessOnlyAfterRestore` failed first.

@@ -20,7 +20,7 @@ So repeated commands assign the original ids in any order. The runbook now start
 | Log the lost ids in the registry | A new version of a logged format, which a command of 0.4.0 would drop |
 | **Wait until each witness has answered once in the epoch** | The command leaves the merged answers, with the epoch and the witnesses' names, in each witness's file (`GatewayOwners`). No logged format changes |
 
-**Cost.** In the first epoch, such a command waits up to 2 s for a node that does not answer. In every later epoch [that a replica of 0.5.0 reports](firm-add-under-old-leader.md), it fails unless each ingress and relay runs, is removed, or has answered such a command in that epoch together with one that runs.
+**Cost.** In the first epoch, such a command waits up to 2 s for a node that does not answer. In every later epoch, it fails unless each ingress and relay runs, is removed, or has answered such a command in that epoch together with one that runs.
 
 **Still open.** An id passes on if no member has stored its assignment, as after the loss of all hosts. That is the same execution as one without the assignment, so only a refusal of every new id would prevent it.
 

@@ -324,15 +324,13 @@ class ControlServiceTest {
   }
 
   @Test
-  void leaderOfRelease040WaitsForStoppedWitnessOnlyIfFollowerKnowsOfRestore() throws IOException {
+  void leaderOfRelease040WaitsForStoppedWitnessOnlyAfterRestore() throws IOException {
     store.isOfRelease040 = true;
-    var followerStore = new InMemoryConfigurationStore();
-    ControlService.start(createRuntime("replica-1"), followerStore);
     firms = new FirmManager(client, Duration.ofSeconds(5));
 
     assertEquals(1, addFirm("acme").gatewayIds().size());
 
-    followerStore.history = new ConfigurationStore.History(2, true);
+    runtimes.getFirst().addStatus("sequencer", () -> Map.of("kept_sequence", 7));
     IOException error = assertThrows(IOException.class, () -> addFirm("beta"));
     assertTrue(error.getMessage().contains("ingress-2"), error::getMessage);
   }

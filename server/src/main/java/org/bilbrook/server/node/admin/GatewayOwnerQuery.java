@@ -1,5 +1,6 @@
 package org.bilbrook.server.node.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.bilbrook.server.node.config.ClusterConfig;
 import org.bilbrook.server.node.config.NodeConfig;
 import org.bilbrook.server.node.config.NodeRole;
 import org.bilbrook.server.node.witness.GatewayOwners;
@@ -69,27 +69,23 @@ final class GatewayOwnerQuery {
     }
   }
 
-  /** A leader of 0.4.0 cannot tell, so only another replica can then show a restore. */
+  /** A leader of 0.4.0 lacks the command, but has a {@code kept_sequence} in every later epoch. */
   private boolean isFirstEpoch(NodeConfig leader) throws IOException {
     AdminClient.Reply reply = callNode(client, leader, RegistryCommands.FIRST_EPOCH_COMMAND);
     if (!isUnknownCommand(reply)) {
       return reply.result() != null && reply.result().asBoolean();
     }
-    List<NodeConfig> replicas = getCluster().getNodes(NodeRole.REPLICA);
-    return client
-        .callNodes(replicas, RegistryCommands.FIRST_EPOCH_COMMAND, Map.of(), REPLY_TIMEOUT)
-        .values()
-        .stream()
-        .allMatch(it -> it.result() == null || it.result().asBoolean());
-  }
-
-  private ClusterConfig getCluster() {
-    return client.getMembers().applyTo(client.getFile());
+    JsonNode status = callNode(client, leader, NodeHealth.STATUS_COMMAND).result();
+    return status != null
+        && NodeHealth.fromJson(status.path("health")).isLeader()
+        && !status.at("/sequencer/kept_sequence").isNumber();
   }
 
   private void collectAnswers() throws IOException {
     List<NodeConfig> witnesses =
-        getCluster().getNodes().stream().filter(it -> it.role() != NodeRole.REPLICA).toList();
+        client.getMembers().applyTo(client.getFile()).getNodes().stream()
+            .filter(it -> it.role() != NodeRole.REPLICA)
+            .toList();
     for (var entry :
         client
             .callNodes(witnesses, RegistryCommands.GATEWAY_OWNERS_COMMAND, Map.of(), REPLY_TIMEOUT)
