@@ -8,6 +8,8 @@ Fixed. Found by an independent model tester of the operator's tools, on real pro
 
 **Fix.** Each ingress and relay states whether they have, and counts as missing until then. Its readiness would not do: a full disk would then withhold a `kept_sequence` that is proved.
 
-**Limit.** A node of 0.4.0 does not state it.
+A second model tester got the same answer from a `lineages` file with one wrong byte, which loaded as empty. Such a node now logs that, and counts as missing until it restarts.
 
-**Test.** `ClusterStatusTest.withholdsKeptSequenceWhileWitnessCannotReadItsFiles` failed first.
+**Limit.** A node of 0.4.0 does not state it. After that restart, the node is like one with a new disk.
+
+**Tests.** `ClusterStatusTest.withholdsKeptSequenceWhileWitnessCannotReadItsFiles` and `WitnessStoreTest.damagedFileDoesNotCountAsLoadedAlthoughMissingOneDoes` failed first.

@@ -14,6 +14,11 @@ public final class ChecksummedFile {
     return body == null ? ByteBuffer.allocate(0) : body;
   }
 
+  public static boolean isDamaged(Disk disk, String name) {
+    byte[] content = disk.readAll(name);
+    return content != null && LogFiles.openContent(name + " in " + disk, content) == null;
+  }
+
   /** Replaces the file atomically and durably. */
   public static void storeBody(Disk disk, String name, byte[] body) {
     disk.replaceFile(name, LogFiles.finishContent(LogFiles.allocateContent(body.length).put(body)));

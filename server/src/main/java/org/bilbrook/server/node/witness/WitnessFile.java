@@ -81,6 +81,7 @@ public final class WitnessFile {
   private @Nullable Disk disk;
   private boolean hasCommitFile;
   private boolean isFailing;
+  private boolean wasDamaged;
   private volatile boolean isLoaded;
   private volatile long expiryTimeNs;
 
@@ -112,7 +113,11 @@ public final class WitnessFile {
         store.addEarlierGatewayOwners(storedOwners);
         storedLineages = loadLineages(disk);
         store.addEarlierLineages(storedLineages);
-        isLoaded = true;
+        if (ChecksummedFile.isDamaged(disk, FILE_NAME)) {
+          LOG.warn("The file {} in data_directory is damaged, and its commits are lost", FILE_NAME);
+          wasDamaged = true;
+        }
+        isLoaded = !wasDamaged;
         // An unchanged file is not stored again, and may be a copy that was never synced.
         FILE_NAMES.forEach(disk::syncFile);
       }

@@ -287,6 +287,21 @@ class WitnessStoreTest {
   }
 
   @Test
+  void damagedFileDoesNotCountAsLoadedAlthoughMissingOneDoes(@TempDir Path directory)
+      throws IOException {
+    var missing = new WitnessFile(new WitnessStore(), () -> new FileDisk(directory), () -> 0);
+    missing.syncDisk();
+    Files.write(directory.resolve(WitnessFile.FILE_NAME), new byte[64]);
+    var damaged = new WitnessFile(store, () -> new FileDisk(directory), () -> 0);
+
+    damaged.syncDisk();
+
+    assertTrue(missing.isLoaded());
+    assertTrue(damaged.isCurrent());
+    assertFalse(damaged.isLoaded());
+  }
+
+  @Test
   void keepsLast16Epochs() {
     for (long epoch = 1; epoch <= 20; epoch++) {
       store.recordCommit(COPIED.withLeadership(epoch, 100 + epoch));
