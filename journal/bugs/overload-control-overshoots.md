@@ -66,4 +66,4 @@ Twelve further seeds of each case ran after that choice.
 Neither fix has run on real processes in these two cases.
 
 **Tests.** `CapacityLossTest.lossOfReplicaCpuIsAnsweredQuickly` and `ExcessLoadTest.commitDelayDoesNotLowerAdmittedRate`, unchanged. `ReplicaSilenceTimeoutTest` and `CommitDelayMeterTest` check the two rules.
-The first test is an expected failure in seed 27, which runs only with `-Dsimulation.firstSeed=27 -Dsimulation.seedCount=1`. A change of timing can move that failure to another seed.
+The first test is an expected failure in seed 27, which `CapacityLossTest` adds to its default seeds. A change of timing can move that failure to another seed.

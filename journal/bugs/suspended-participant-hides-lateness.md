@@ -1,6 +1,6 @@
 # A suspension of a participant's host left late deliveries unmarked
 
-Fixed. Found by an independent model tester of the clients, on real processes.
+Fixed in part. Found by an independent model tester of the clients, on real processes.
 
 **Symptom.** The host's monotonic clocks stood still for 0.8 s, as in a suspension on Linux. In two runs of 30 suspensions, `tail` printed 76 and 68 batches 0.8 s late without the mark. With the same stops and running clocks, it printed none.
 
@@ -12,6 +12,6 @@ Fixed. Found by an independent model tester of the clients, on real processes.
 
 Discarding the bound at every step would have marked deliveries for steps of 20 µs too.
 
-**Limit.** A paused virtual machine whose wall clock stands still too shows nothing until the first fresh message. A `ClockSource` of the firm's own must count its steps.
+**Open.** A paused virtual machine whose wall clock stands still too shows nothing until the first fresh message. Python cannot separate a step from a slew outside Linux, and does not look for one there. A `ClockSource` of the firm's own must count its steps.
 
-**Tests.** `RelayClockTest.marksQueuedBatchesAfterSuspension` and `test_marks_queued_batches_after_suspension` failed first.
+**Tests.** `RelayClockTest.marksQueuedBatchesAfterSuspension` and `test_marks_queued_batches_after_suspension` failed first. `RelayClockTest.marksQueuedBatchesAfterPauseOfEveryClock` is an expected failure.

@@ -10,6 +10,7 @@ import org.bilbrook.client.clock.ClockSource;
 import org.bilbrook.protocol.sbe.feed.RelayTimeDecoder;
 import org.bilbrook.protocol.sbe.feed.RelayTimeEncoder;
 import org.bilbrook.transport.Connection;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,17 @@ class RelayClockTest implements ClockSource {
     assertTrue(isLate(releaseTimeNs));
     receiveMessage(sendProbe());
     assertFalse(isLate(marketTimeNs));
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/suspended-participant-hides-lateness.md")
+  void marksQueuedBatchesAfterPauseOfEveryClock() {
+    long releaseTimeNs = marketTimeNs;
+
+    marketTimeNs += 800 * MILLISECOND_NS;
+    wallClockErrorNs -= 800 * MILLISECOND_NS;
+
+    assertTrue(isLate(releaseTimeNs));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +14,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The replicas lose capacity at a steady load. */
 class CapacityLossTest extends AbstractLoadTest {
   private static final long NEAR_CAPACITY_ORDERS_PER_SECOND = 240_000;
+
+  /** Adds the seed of the expected failure to the default ones. */
+  static LongStream listSeeds() {
+    return System.getProperty("simulation.firstSeed") == null
+        ? LongStream.concat(AbstractLoadTest.listSeeds(), LongStream.of(27))
+        : AbstractLoadTest.listSeeds();
+  }
 
   /** The replicas can then commit only a part of the normal load. */
   @Test
