@@ -6,6 +6,6 @@ Fixed. Found by an independent model tester of the operator's tools, in one run 
 
 **Cause.** The size was checked after the files were staged, at a point where a failure counts as a change that may have been submitted.
 
-**Fix.** It is also checked before they are staged.
+**Fix.** It is checked as a part of the edit: before the files are staged, and before each attempt. A second model tester showed the need for the latter, with two concurrent commands.
 
-**Test.** `ControlServiceTest.stagesNoCredentialsForRegistryBeyondItsLimit` failed first.
+**Tests.** `ControlServiceTest.stagesNoCredentialsForRegistryBeyondItsLimit` and `discardsCredentialsIfConcurrentChangeFillsRegistry` failed first.

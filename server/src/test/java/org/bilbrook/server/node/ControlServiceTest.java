@@ -190,10 +190,7 @@ class ControlServiceTest {
 
   @Test
   void stagesNoCredentialsForRegistryBeyondItsLimit() {
-    List<FirmSpec> specs =
-        IntStream.range(0, 20_000)
-            .mapToObj(index -> FirmSpec.createParticipant("firm-%058d".formatted(index)))
-            .toList();
+    List<FirmSpec> specs = createLongNamedSpecs(0, 20_000);
     List<Credentials> staged = new ArrayList<>();
 
     var error =
@@ -201,6 +198,29 @@ class ControlServiceTest {
 
     assertTrue(error.getMessage().contains("but the limit is 2097152"), error::getMessage);
     assertEquals(0, staged.size());
+  }
+
+  @Test
+  void discardsCredentialsIfConcurrentChangeFillsRegistry() {
+    List<String> discardedNames = new ArrayList<>();
+    var stager =
+        new FirmManager.CredentialsStager() {
+          @Override
+          public void stageCredentials(List<Credentials> credentials) throws IOException {
+            firms.addFirms(createLongNamedSpecs(0, 7000));
+          }
+
+          @Override
+          public void discardCredentials(String firmName) {
+            discardedNames.add(firmName);
+          }
+        };
+
+    assertThrows(
+        IllegalArgumentException.class,
+        () -> firms.addFirms(createLongNamedSpecs(7000, 14_000), stager));
+
+    assertEquals(7000, discardedNames.size());
   }
 
   @Test
@@ -624,6 +644,12 @@ class ControlServiceTest {
         ControlService.start(createRuntime(node.name()), null);
       }
     }
+  }
+
+  private static List<FirmSpec> createLongNamedSpecs(int startIndex, int endIndex) {
+    return IntStream.range(startIndex, endIndex)
+        .mapToObj(index -> FirmSpec.createParticipant("firm-%058d".formatted(index)))
+        .toList();
   }
 
   private Credentials addFirm(String name) throws IOException {

@@ -284,11 +284,15 @@ public final class FirmManager {
       Function<FirmRegistry, List<Firm>> edit,
       CredentialsStager stager)
       throws IOException {
-    List<Firm> firms = edit.apply(getRegistry());
-    // A registry beyond its limit is refused before any file is written.
-    var _ = encodeRegistry(firms);
-    stager.stageCredentials(listCredentials(firms, names, tokens));
-    var attempt = new TokenChange(edit);
+    // A registry beyond its limit must fail before it is staged, or counts as submitted.
+    Function<FirmRegistry, List<Firm>> checkedEdit =
+        edit.andThen(
+            firms -> {
+              var _ = encodeRegistry(firms);
+              return firms;
+            });
+    stager.stageCredentials(listCredentials(checkedEdit.apply(getRegistry()), names, tokens));
+    var attempt = new TokenChange(checkedEdit);
     try {
       return listCredentials(changeRegistry(attempt, true).getFirms(), names, tokens);
     } catch (IOException | IllegalArgumentException e) {
