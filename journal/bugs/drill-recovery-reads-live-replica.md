@@ -1,6 +1,6 @@
 # A drill's `log recover` advised moving a live replica's log aside
 
-Fixed. Found by an independent model tester of [the other commands' fix](drill-command-reaches-live-leader.md), on real processes.
+Fixed in part. Found by an independent model tester of [the other commands' fix](drill-command-reaches-live-leader.md), on real processes.
 
 **Symptom.** The drill's cluster file still had a live follower's address. `log recover` listed that replica, refused because the epochs differed, and advised moving its log aside. With the live leader's address, it said that the drill needed no recovery.
 
@@ -14,6 +14,6 @@ Fixed. Found by an independent model tester of [the other commands' fix](drill-c
 | Refuse for such a replica | That survivor would block the recovery until it had restarted |
 | **Refuse for a replica that has a leader** | No replica of a cluster that needs a recovery has one |
 
-**Limit.** While the live cluster has no leader either, its replica looks like such a survivor, and is listed with the others.
+**Open.** While the live cluster has no leader either, its replica looks like such a survivor, and is listed with the others, under the same advice. No test shows this.
 
 **Test.** `LeaderSearchTest.recoveryOfDrillNamesAddressOfLiveReplica` failed first, in all four cases. It replaces an expected failure that asserted the first option.

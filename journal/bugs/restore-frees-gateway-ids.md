@@ -23,6 +23,7 @@ So repeated commands assign the original ids in any order. The runbook now start
 **Cost.** In the first epoch, such a command waits up to 2 s for a node that does not answer. In every later epoch, it fails unless each ingress and relay runs, is removed, or has answered such a command in that epoch together with one that runs.
 
 **Still open.** An id passes on if no member has stored its assignment, as after the loss of all hosts. That is the same execution as one without the assignment, so only a refusal of every new id would prevent it.
+A damaged `gateways` file counts as a lost one, as a model tester showed on real processes. Waiting for that node would last only until its restart, and was not built.
 
 **Tests.** `ControlServiceTest.restoreFreesNoGatewayIdThatIngressHasSeen`, `restoreFreesNoGatewayIdUntilEveryWitnessHasLoadedItsFiles`, `assignsGatewayIdsWithoutWitnessThatHasAnsweredSinceRestore` and `WitnessStoreTest.gatewayOwnersOutlastRestartAndShorterRegistry`.
 The second replaces an expected failure that required a new id, where the command now refuses. `restoreFreesNoGatewayIdAfterEveryWitnessHasLostItsFiles` is an expected failure.
