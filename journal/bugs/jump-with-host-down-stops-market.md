@@ -18,7 +18,7 @@ But a stall leaves the same gap. If one host is suspended for 300 ms while the o
 |---|---|
 | Both clocks of host A jump forward by x. Market time is B's | A's processes stall for x with right clocks, while B is suspended with its clocks. Market time is A's |
 
-Each has one wrong host clock, and every node reads the same times in both. No rule on the nodes' clocks can serve both, so the service waits for the third host. No independent reviewer has checked this argument.
+Each has one wrong host clock, and every node reads the same times in both. No rule on the nodes' clocks can serve both, so the service waits for the third host. An independent model tester accepted this argument, but not for a suspension of under 40 ms, since that threshold is a choice.
 
 **Fix for a suspension.** The absence of a gap is proof. If the link's offset changes by over 40 ms more than the gaps of the end that has gained, that end has not jumped, and the other was suspended.
 Both ends see those gaps, in the probes' send times, so the protocol is unchanged. Only the suspended host loses market time, and it then follows the other.

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.util.Map;
 import java.util.Set;
 import org.bilbrook.protocol.RefusalReason;
+import org.bilbrook.transport.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +118,27 @@ class EvictionTest {
     assertEquals(stateChangeCount, gateway.stateChanges.size(), gateway.stateChanges.toString());
     assertEquals(Set.of(), gateway.getRefusalReasons());
     assertEquals(Map.of(), fixture.gateways.get(1).refusals);
+  }
+
+  /**
+   * The leader sees the reset at 350 ms, and the worker then waits for its SYN's retransmission.
+   */
+  @Test
+  @ExpectedFailure("journal/bugs/short-partition-refuses-orders.md")
+  void shortPartitionOfOnlyIngressRefusesNoOrder() {
+    var market = new OrderEntryFixture(1);
+    market.startTrading(12, 1500);
+    market.runMilliseconds(1500);
+
+    market.simulation.partitionHosts("ingress0", "replica0");
+    market.runMilliseconds(350);
+    market.simulation.resetBlockedConnections();
+    market.runMilliseconds(950);
+    market.simulation.healPartitions();
+    market.runMilliseconds(3000);
+    market.drainAndVerify();
+
+    assertEquals(0, market.countRefusals());
   }
 
   private void excludeFirstIngress() {

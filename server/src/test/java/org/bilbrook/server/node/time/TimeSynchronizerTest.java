@@ -956,6 +956,12 @@ class TimeSynchronizerTest {
 
   @Test
   @ExpectedFailure("journal/bugs/only-running-host-sets-market-time.md")
+  void onlyRunningHostKeepsMarketTimeIfItsStallExceedsErrorOfRebootedHost() {
+    onlyRunningHostKeepsMarketTimeWhenAnotherRebootsWithWrongClock(-200, 1000);
+  }
+
+  @Test
+  @ExpectedFailure("journal/bugs/only-running-host-sets-market-time.md")
   void suspensionOfOnlyRunningHostDoesNotMoveMarketTimeOfRebootedHosts() {
     startThreeHosts(1);
     suspendHost(0, 300);
