@@ -24,9 +24,7 @@ The same check covers any node whose host was suspended until its time links tim
 That tester's script, with eight suspensions of 2.5 to 6 s, now passes.
 
 **Cost.** If only one host returns, the two real-time clocks disagree, and market time waits for the third or for a repair of the wrong clock.
-It also waits if the jump was the returning host's, or if that host's real-time clock is behind by less than this node's stalls.
-A model tester showed that on real processes, with one stall of 1 s and with 20 of 50 ms, where the earlier code traded. The fix stays, because the same readings can mean a jump, and a wrong time is worse than a wait.
-`onlyRunningHostKeepsMarketTimeIfItsStallExceedsErrorOfRebootedHost` is an expected failure.
+It also waits if the jump was the returning host's, or if [that host's real-time clock is behind](slow-clock-after-reboot-delays-restart.md) by less than this node's stalls.
 
 **Not built.** Any disagreement with a returning host could end market time. But real-time clocks are often wrong after a reboot, so one such host would prolong the outage, and two would move market time.
 

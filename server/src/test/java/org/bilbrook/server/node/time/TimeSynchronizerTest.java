@@ -955,7 +955,7 @@ class TimeSynchronizerTest {
   }
 
   @Test
-  @ExpectedFailure("journal/bugs/only-running-host-sets-market-time.md")
+  @ExpectedFailure("journal/bugs/slow-clock-after-reboot-delays-restart.md")
   void onlyRunningHostKeepsMarketTimeIfItsStallExceedsErrorOfRebootedHost() {
     onlyRunningHostKeepsMarketTimeWhenAnotherRebootsWithWrongClock(-200, 1000);
   }
