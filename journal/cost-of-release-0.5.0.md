@@ -5,7 +5,7 @@ accuracy at the peak 0.1 to 0.35 points lower. On a second machine the latency p
 
 ## Method
 
-Commit 9357118a alternated with an earlier version, which ran first, in two fresh virtual machines with 32 AMD EPYC vCPUs and 128 GiB. Later commits were not measured.
+Commit 9357118a alternated with an earlier version, which ran first, in two fresh virtual machines with 32 AMD EPYC vCPUs and 128 GiB. Later commits are [at the end](#the-last-fixes).
 
 | Machine | Earlier version | One run |
 |---|---|---|
@@ -105,3 +105,20 @@ The ranges overlap for these.
 The same commit had a latency p99 of 19 to 30 ms on A and 160 to 226 ms on B. The wait does not explain that: B3 waited for 4 s. The baseline was slow there too, with 156 ms at a wait of 5 s,
 where [its first runs](baseline.md) had 19 to 25 ms at waits of 11 to 20 s. On B, the last delivery was the longest stage of 50 to 77% of 0.5.0's slowest batches, and the leader's read of 20 to 37%.
 The machine was not examined further.
+
+## The last fixes
+
+Commit 920caa82 alternated with 2299ab27 in `peak.toml`, by the same method on a third machine. It adds the fixes of the late marks, of the attribution of clock jumps, and of overload control. The ranges overlap, and no run broke a promise that it could judge; none could judge `spread` or `punctual_refusal`.
+
+| Pair | Wait, s | Latency p50; p99, ms | Marked late | Refused of 60 million | Gain |
+|---|---|---|---|---|---|
+| 1 | 82 → 40 | 11.7; 79 → 7.8; 44 | 5.9 → 1.7% | 625 → 153 | 0.99 → 0.98 |
+| 2 | 24 → 65 | 8.2; 32 → 15.1; 84 | 1.4 → 11.9% | 0 → 1,117 | 0.98 → 0.98 |
+| 3 | 59 → 11 | 10.0; 35 → 8.1; 24 | 2.6 → 0.9% | 45 → 0 | 0.97 → 0.97 |
+
+Two further files ran once each on 920caa82, on the idle development machine, with the same verdict.
+
+| File | Latency p50; p99, ms | Refused | Gain | Outages |
+|---|---|---|---|---|
+| `peak-baskets.toml` | 4.8; 11.4 | 215 of 60 million, as late | 0.98 | |
+| `faults.toml` | 3.9; 15.1 | 925,678 of 96 million, all after the kill of every replica | 0.99 | 229 to 231 ms for the leader, 370 ms for an ingress, 2.5 s for the full restart |
