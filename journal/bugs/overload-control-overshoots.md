@@ -63,7 +63,14 @@ Twelve further seeds of each case ran after that choice.
 
 **Open.** Lost capacity still has no margin: two of 36 seeds miss 500 ms with or without the fixes, and a third now reaches it. Their first outcomes take 1.3 to 1.5 s. That remainder is not traced.
 
-Neither fix has run on real processes in these two cases.
+A model tester ran both fixes on real processes, with three CPUs of a busy host.
+
+| Case | Before | After |
+|---|---|---|
+| A leader short of CPU: the worst wait of eight cases, of which three got worse | 7.3 s | 1.8 s |
+| A slow or varying disk | | Goodput within 5%, and no visible gain |
+| The links' packets are dropped just after a stall of 230 ms | Waits of 341 to 368 ms | **760 to 990 ms**, without a refusal |
+| A stall of 400 ms, and then a one-way cut of an ingress | No refusal in five runs | 1,339 in one of five; not traced |
 
 **Tests.** `CapacityLossTest.lossOfReplicaCpuIsAnsweredQuickly` and `ExcessLoadTest.commitDelayDoesNotLowerAdmittedRate`, unchanged. `ReplicaSilenceTimeoutTest` and `CommitDelayMeterTest` check the two rules.
 The first test is an expected failure in seed 27, which `CapacityLossTest` adds to its default seeds. A change of timing can move that failure to another seed.

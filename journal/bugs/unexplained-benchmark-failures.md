@@ -23,3 +23,5 @@ orders a second sixfold for 200 ms. All 12 cases recovered without a reconnectio
 with it. The simulated stream has no loss or congestion control, so a collapse of TCP itself is not covered.
 
 There is no expected-failure test. Without a trigger or a cause, a test could only inject the symptom, and would then fail whatever the service did.
+
+Outside the benchmark, a model tester saw a follower of 0.5.0 under a leader of 0.4.0 refuse connections for 90 s after a SIGSTOP and a SIGCONT, once in eight runs. Its log was not kept.
